@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+pub use zinc_flux_ledger::CheckpointMode;
 use zinc_flux_ledger::world::GridLayout;
 
 use crate::{Audit, ClusterProblem, ShardStatus};
@@ -40,6 +41,10 @@ pub struct Quantity {
     /// Quantities with the same group share their field checkpoints.
     #[serde(default)]
     pub checkpoint_group: u16,
+    /// `exact` or `covered`. Responses omit `exact`, which is the default.
+    #[serde(default, skip_serializing_if = "CheckpointMode::is_exact")]
+    #[schema(value_type = String, required = false, pattern = "^(exact|covered)$")]
+    pub checkpoint_mode: CheckpointMode,
     /// The initial escrow bound of every link.
     pub escrow_bound: crate::Amount,
 }

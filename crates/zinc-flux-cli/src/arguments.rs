@@ -468,6 +468,9 @@ pub enum QuantityCommand {
         /// Quantities of one group share their field checkpoints
         #[arg(long, value_name = "N", default_value_t = 0)]
         checkpoint_group: u16,
+        /// `exact`, or `covered` for fields such as rivers and wind
+        #[arg(long, value_name = "MODE", default_value_t)]
+        checkpoint_mode: zinc_flux::CheckpointMode,
         /// The escrow bound of every link, in units
         #[arg(long, value_name = "UNITS", default_value_t = zinc_flux::world::DEFAULT_ESCROW_BOUND)]
         escrow_bound: u64,

@@ -7,32 +7,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, ApplicationState, Offers, QuantityId, RegionId, TickRate};
-
-/// One entry of the quantity registry. Its index is its [`QuantityId`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct QuantityDefinition {
-    /// The unique name, such as `ore`.
-    pub name: String,
-    /// The physical unit, such as `kg`; for display only.
-    pub unit: String,
-    /// Integer units per physical unit.
-    pub scale: u64,
-    /// Quantities with the same group share their field checkpoints.
-    pub checkpoint_group: u16,
-}
-
-impl QuantityDefinition {
-    /// Defines a unitless quantity in checkpoint group 0.
-    pub fn new(name: impl Into<String>) -> Self {
-        Self {
-            name: name.into(),
-            unit: String::new(),
-            scale: 1,
-            checkpoint_group: 0,
-        }
-    }
-}
+use crate::{
+    AccountId, ApplicationState, Offers, QuantityDefinition, QuantityId, RegionId, TickRate,
+};
 
 /// One border, as one of its two regions sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ mod halo;
 mod ids;
 mod leader;
 pub mod limits;
+mod quantity;
 mod record;
 mod sign;
 mod state;
@@ -39,9 +40,12 @@ pub use error::WriteError;
 pub use exchange::{
     DeferrableRecord, FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame,
 };
-pub use fields::{Flux, LoggedColumn};
+pub use fields::{
+    CheckpointCause, CoverError, FAILOVER_REWIND_REASON, Flux, FrequentCheckpoint, LoggedColumn,
+};
 pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
+pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
     BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction,

@@ -17,8 +17,8 @@ use crate::state::{
     TopologyEvent,
 };
 use crate::{
-    AccountId, CommandKey, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition,
-    QuantityId, ReceiverState, RegionState, TickRate,
+    AccountId, CheckpointMode, CommandKey, CutMarker, Direction, FeedEntry, HaltCause, LinkId,
+    QuantityDefinition, QuantityId, ReceiverState, RegionState, TickRate,
 };
 
 // A tag must be below 32, because a greater byte continues a section.
@@ -37,6 +37,10 @@ const TAG_COMMAND: u8 = 11;
 const TAG_EFFECTS: u8 = 12;
 const TAG_DEFERRED_SOURCES: u8 = 20;
 const TAG_DEFERRED_SINKS: u8 = 21;
+const TAG_REWINDABLE_SOURCES: u8 = 22;
+const TAG_REWINDABLE_SINKS: u8 = 23;
+const TAG_POOL_CANCELLATION: u8 = 24;
+const TAG_COVER: u8 = 25;
 
 /// Sources (credits) or sinks (debits) on consecutive cells.
 #[derive(Clone, Copy)]
@@ -96,6 +100,17 @@ pub(crate) enum Entry<'a> {
         quantity: usize,
         reason: &'a str,
         total: u128,
+        /// Whether they join the pool of `quantity`, which needs no checkpoint in this record.
+        is_rewindable: bool,
+    },
+    /// A new leader cancels the rewindable sources and sinks that have no cell.
+    PoolCancellation {
+        quantity: usize,
+    },
+    /// Moves that clear the overdrawn cells. Their sum comes from the pool.
+    Cover {
+        quantity: usize,
+        moves: CellVector<'a>,
     },
     /// Sends or credits the amounts of `section`, and adds `step` to the sequence number.
     Transfers {
@@ -200,6 +215,8 @@ pub(crate) enum Event {
     SetTailStart(HistoryPosition),
     /// Like `SkipNumbersFrom` that position, and also renumbers the accounts in transit.
     RenumberTail(NumberSkip),
+    /// The directory's revision of the checkpoint modes, and those modes that it changes.
+    SetCheckpointModes(u64, Vec<(QuantityId, CheckpointMode)>),
 }
 
 impl<'a> Entry<'a> {
@@ -265,14 +282,22 @@ impl<'a> Entry<'a> {
                     amounts,
                 })
             }
-            tag @ (TAG_DEFERRED_SOURCES | TAG_DEFERRED_SINKS) => Self::DeferredReason {
+            tag @ TAG_DEFERRED_SOURCES..=TAG_REWINDABLE_SINKS => Self::DeferredReason {
                 sign: match tag {
-                    TAG_DEFERRED_SOURCES => Sign::Credit,
+                    TAG_DEFERRED_SOURCES | TAG_REWINDABLE_SOURCES => Sign::Credit,
                     _ => Sign::Debit,
                 },
                 quantity: read_quantity(reader)?,
                 reason: reader.read_value()?,
                 total: reader.read_value()?,
+                is_rewindable: tag >= TAG_REWINDABLE_SOURCES,
+            },
+            TAG_POOL_CANCELLATION => Self::PoolCancellation {
+                quantity: read_quantity(reader)?,
+            },
+            TAG_COVER => Self::Cover {
+                quantity: read_quantity(reader)?,
+                moves: CellVector::read(reader, cell_count)?,
             },
             TAG_CHECKPOINT => Self::Checkpoint {
                 quantity: read_quantity(reader)?,
@@ -349,15 +374,17 @@ pub(crate) fn write_reason_header(
 
 /// Appends an [`Entry::DeferredReason`].
 pub(crate) fn write_deferred_reason(
-    sign: Sign,
+    (sign, is_rewindable): (Sign, bool),
     quantity: usize,
     reason: &str,
     total: u128,
     record: &mut Vec<u8>,
 ) {
-    record.push(match sign {
-        Sign::Credit => TAG_DEFERRED_SOURCES,
-        Sign::Debit => TAG_DEFERRED_SINKS,
+    record.push(match (sign, is_rewindable) {
+        (Sign::Credit, false) => TAG_DEFERRED_SOURCES,
+        (Sign::Debit, false) => TAG_DEFERRED_SINKS,
+        (Sign::Credit, true) => TAG_REWINDABLE_SOURCES,
+        (Sign::Debit, true) => TAG_REWINDABLE_SINKS,
     });
     write_index(quantity, record);
     write_value(&(reason, total), record);
@@ -366,6 +393,17 @@ pub(crate) fn write_deferred_reason(
 /// Starts an [`Entry::Checkpoint`]. The encoded differences follow.
 pub(crate) fn write_checkpoint_header(quantity: usize, record: &mut Vec<u8>) {
     record.push(TAG_CHECKPOINT);
+    write_index(quantity, record);
+}
+
+/// Starts an [`Entry::Cover`]. The encoded moves follow.
+pub(crate) fn write_cover_header(quantity: usize, record: &mut Vec<u8>) {
+    record.push(TAG_COVER);
+    write_index(quantity, record);
+}
+
+pub(crate) fn write_pool_cancellation(quantity: usize, record: &mut Vec<u8>) {
+    record.push(TAG_POOL_CANCELLATION);
     write_index(quantity, record);
 }
 

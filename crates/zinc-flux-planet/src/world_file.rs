@@ -7,7 +7,7 @@ use zinc_flux::world::{
     BorderIndex, CellLayout, DEFAULT_ESCROW_BOUND, GridLayout, Topology, WorldDefinition,
     WorldError,
 };
-use zinc_flux::{QuantityDefinition, RegionContents, RegionDefinition, RegionId};
+use zinc_flux::{CheckpointMode, QuantityDefinition, RegionContents, RegionDefinition, RegionId};
 
 use crate::parameters::{BaseRates, FastZone, PlanetParameters, list_planet_quantities};
 use crate::physics::build_initial_columns;
@@ -71,6 +71,8 @@ struct QuantityTable {
     scale: Option<u64>,
     #[serde(default)]
     checkpoint_group: u16,
+    #[serde(default)]
+    checkpoint_mode: CheckpointMode,
     escrow_bound: Option<u64>,
     #[serde(default)]
     initial_cell_value: u64,
@@ -149,6 +151,7 @@ impl WorldFile {
                 unit: table.unit.clone(),
                 scale: table.scale.unwrap_or(1),
                 checkpoint_group: table.checkpoint_group,
+                checkpoint_mode: table.checkpoint_mode,
             };
             (quantity, table.escrow_bound)
         });

@@ -32,6 +32,7 @@ pub async fn run_quantity_command(
                         unit,
                         scale,
                         checkpoint_group,
+                        checkpoint_mode,
                         escrow_bound,
                     } = quantity;
                     [
@@ -41,6 +42,7 @@ pub async fn run_quantity_command(
                         scale.to_string(),
                         checkpoint_group.to_string(),
                         escrow_bound.to_string(),
+                        checkpoint_mode.to_string(),
                     ]
                 });
             print_table(
@@ -51,6 +53,7 @@ pub async fn run_quantity_command(
                     "SCALE",
                     "CHECKPOINT GROUP",
                     "ESCROW BOUND",
+                    "CHECKPOINT MODE",
                 ],
                 rows,
             )
@@ -60,6 +63,7 @@ pub async fn run_quantity_command(
             unit,
             scale,
             checkpoint_group,
+            checkpoint_mode,
             escrow_bound,
         } => {
             add_quantity(
@@ -69,6 +73,7 @@ pub async fn run_quantity_command(
                     unit,
                     scale: scale.into(),
                     checkpoint_group,
+                    checkpoint_mode,
                     escrow_bound: escrow_bound.into(),
                 },
             )

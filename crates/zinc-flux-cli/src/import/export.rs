@@ -119,6 +119,7 @@ impl RecordWriter<'_> {
                 unit: quantity.unit.clone(),
                 scale: Some(Integer(quantity.scale)),
                 checkpoint_group: quantity.checkpoint_group,
+                checkpoint_mode: quantity.checkpoint_mode,
                 escrow_bound: Some(Integer(bound)),
                 expected_total: Some(Integer(total)),
             }))?;

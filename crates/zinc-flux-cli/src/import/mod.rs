@@ -180,6 +180,7 @@ impl WorldBuilder {
             unit: record.unit,
             scale: record.scale.map_or(1, |scale| scale.0),
             checkpoint_group: record.checkpoint_group,
+            checkpoint_mode: record.checkpoint_mode,
         });
         definition.escrow_bounds.push(
             record

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use serde_with::base64::Base64;
 use serde_with::{As, rust::maps_duplicate_key_is_error, skip_serializing_none};
 use zinc_flux::world::{GridLayout, RegionSet};
-use zinc_flux::{NoticeKind, RegionId, TickRate};
+use zinc_flux::{CheckpointMode, NoticeKind, RegionId, TickRate};
 
 /// A non-negative integer, written as a JSON number or a decimal string. It is parsed from its
 /// text, so that no value passes through floating point.
@@ -93,6 +93,8 @@ pub struct QuantityRecord {
     pub scale: Option<Integer>,
     #[serde(default)]
     pub checkpoint_group: u16,
+    #[serde(default, skip_serializing_if = "CheckpointMode::is_exact")]
+    pub checkpoint_mode: CheckpointMode,
     pub escrow_bound: Option<Integer>,
     pub expected_total: Option<Integer<u128>>,
 }

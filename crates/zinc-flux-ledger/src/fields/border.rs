@@ -47,3 +47,58 @@ pub(super) fn for_each_net_flow(
         first_pair += link.get_pair_count();
     }
 }
+
+/// Returns the cumulative `applied - sent` of each cell pair, without some trailing zeros.
+pub(super) fn list_net_flows(links: &[Link], quantity: usize) -> Vec<u64> {
+    let mut flows = Vec::new();
+    for_each_net_flow(links, quantity, |pair, _, flow| {
+        flows.resize(pair, 0);
+        flows.push(flow);
+    });
+    flows
+}
+
+/// The distinct border cells of a region. A cell can belong to several pairs.
+#[derive(Clone, Debug, Default)]
+pub(super) struct BorderCells {
+    /// In ascending order.
+    cells: Vec<u32>,
+    /// The index in `cells` of each cell pair.
+    indexes: Vec<u32>,
+}
+
+impl BorderCells {
+    /// Includes the links that were appended since the previous call. After the removal of a link,
+    /// start from the default value.
+    pub fn update_cells(&mut self, links: &[Link]) -> &Self {
+        if self.indexes.len() != count_pairs(links) {
+            let pair_cells = links.iter().flat_map(|link| &link.local_cells);
+            self.cells = pair_cells.clone().copied().collect();
+            self.cells.sort_unstable();
+            self.cells.dedup();
+            let find_index = |cell| self.cells.partition_point(|other| other < cell) as u32;
+            self.indexes = pair_cells.map(find_index).collect();
+        }
+        self
+    }
+
+    pub fn get_cells(&self) -> &[u32] {
+        &self.cells
+    }
+
+    pub fn find_index(&self, cell: u32) -> Option<usize> {
+        self.cells.binary_search(&cell).ok()
+    }
+
+    /// Returns the wrapping net flow into each cell since its pairs had `settled_flows`, of which
+    /// missing elements are zero.
+    pub fn sum_flows(&self, links: &[Link], quantity: usize, settled_flows: &[u64]) -> Vec<u64> {
+        let mut sums = vec![0u64; self.cells.len()];
+        for_each_net_flow(links, quantity, |pair, _, flow| {
+            let sum = &mut sums[self.indexes[pair] as usize];
+            let settled_flow = settled_flows.get(pair).copied().unwrap_or(0);
+            *sum = sum.wrapping_add(flow.wrapping_sub(settled_flow));
+        });
+        sums
+    }
+}

@@ -9,16 +9,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use smallvec::SmallVec;
 use zinc_flux_prefetch::load_values;
 
+use super::border::BorderCells;
 use super::column::Column;
-use super::encoding::get_max_sparse_count;
+use super::cover::Surpluses;
+use super::encoding::{encode_sparse_cells, get_max_sparse_count};
 use super::flux::{Flux, FluxList, move_until_failure};
 use super::kernels::{Change, add_changes, scan_amounts};
-use super::pending::{Baseline, Pending};
+use super::meter::CheckpointCause;
+use super::pending::{Baseline, Overdraft, Pending};
+use super::pool::Pool;
 use super::undo::{Logging, Target, UndoLog};
-use crate::record::write_checkpoint_header;
+use crate::record::{write_checkpoint_header, write_cover_header};
 use crate::sign::Sign;
 use crate::state::Link;
-use crate::{Location, QuantityId, Refusal};
+use crate::{CheckpointMode, Location, QuantityId, Refusal};
 
 /// Up to this many non-zero amounts are listed by cell, however small the region.
 const MIN_LISTED_COUNT: usize = 16;
@@ -42,6 +46,10 @@ pub(crate) struct LiveField {
     pub(super) pending: Pending,
     /// The deferred sources minus the deferred sinks since the checkpoint, modulo 2^64.
     deferred_units: u64,
+    pool: Pool,
+    pub(super) mode: CheckpointMode,
+    /// It is `None` in exact mode, and until this leader has checkpointed the field with its present links.
+    surpluses: Option<Box<Surpluses>>,
     quantity: usize,
     /// The dense copy of sparse `values` that a read has made. The next write adopts it.
     expansion: OnceLock<Vec<u64>>,
@@ -50,13 +58,21 @@ pub(crate) struct LiveField {
 }
 
 impl LiveField {
-    pub(super) fn new(quantity: usize, values: Column, logged_units: u64) -> Self {
+    pub(super) fn new(
+        quantity: usize,
+        mode: CheckpointMode,
+        values: Column,
+        logged_units: u64,
+    ) -> Self {
         Self {
             values,
             min_margin: u64::MAX,
             logged_units,
             pending: Pending::default(),
             deferred_units: 0,
+            pool: Pool::default(),
+            mode,
+            surpluses: None,
             quantity,
             expansion: OnceLock::new(),
             is_dense_in_use: AtomicBool::new(false),
@@ -136,6 +152,17 @@ impl LiveField {
         };
         self.min_margin = self.min_margin.min(margin);
         balance
+    }
+
+    /// Writes a command's `amount` to `cell`. The opposite write reverts it.
+    pub(super) fn write_cell(&mut self, cell: u32, sign: Sign, amount: u64) {
+        self.write_transfer(cell, sign, amount);
+        let addition = Flux::from_addition(cell, sign.apply(0, amount).0);
+        self.pending.track_logged_moves(&[addition]);
+        // A deposit is no surplus. A reverted write of either sign leaves a lower bound.
+        if let (Sign::Debit, Some(surpluses)) = (sign, &mut self.surpluses) {
+            surpluses.writes.add_moves([addition]);
+        }
     }
 
     /// Returns why `amount` cannot be written to `cell`, if it cannot.
@@ -247,6 +274,12 @@ impl LiveField {
             self.track_moves(&moves, target.logging, links);
             return (!has_wrapped).then_some(sum);
         }
+        if let (Logging::Exact, Some(surpluses)) = (target.logging, &mut self.surpluses) {
+            scan_amounts(amounts, |index, amount| {
+                (surpluses.writes).add_amount((first_cell + index) as u32, to_change(amount).delta);
+                true
+            });
+        }
         match (target.logging, &mut self.pending) {
             (Logging::Exact, Pending::Moves(_)) => {}
             (Logging::Exact, Pending::Baseline(baseline)) => {
@@ -256,7 +289,9 @@ impl LiveField {
                     *value = value.wrapping_add(to_change(amount).delta);
                 }
             }
-            (Logging::Deferred, _) => self.use_baseline(links).count_writes(amounts.len()),
+            (Logging::Deferred | Logging::Rewindable, _) => {
+                self.use_baseline(links).count_writes(amounts.len())
+            }
         }
         add_changes(
             self.use_dense_form(),
@@ -272,9 +307,14 @@ impl LiveField {
     #[inline]
     pub(super) fn track_moves(&mut self, moves: &[Flux], logging: Logging, links: &[Link]) {
         match (logging, &mut self.pending) {
-            (Logging::Exact, _) => self.pending.track_logged_moves(moves),
-            (Logging::Deferred, Pending::Baseline(baseline)) => baseline.count_writes(moves.len()),
-            (Logging::Deferred, Pending::Moves(list)) => {
+            (Logging::Exact, _) => {
+                self.pending.track_logged_moves(moves);
+                if let Some(surpluses) = &mut self.surpluses {
+                    surpluses.writes.add_moves(moves.iter().copied());
+                }
+            }
+            (_, Pending::Baseline(baseline)) => baseline.count_writes(moves.len()),
+            (_, Pending::Moves(list)) => {
                 if !list.append_fluxes(moves, self.values.get_cell_count()) {
                     self.use_baseline(links);
                 }
@@ -289,6 +329,16 @@ impl LiveField {
         }
     }
 
+    /// Adds a rewindable source or sink to the pool. Adding the negated `units` reverts it.
+    pub fn add_to_pool(&mut self, sign: Sign, units: u128) {
+        self.pool.add_units(sign, units);
+    }
+
+    /// Forgets what refers to the lane counters or the mode. The field has no unlogged changes.
+    pub(super) fn reset_tracking(&mut self) {
+        (self.pending, self.surpluses) = (Pending::default(), None);
+    }
+
     fn use_baseline(&mut self, links: &[Link]) -> &mut Baseline {
         if let Pending::Moves(list) = &self.pending {
             let baseline = Baseline::new(&self.values, list, links, self.quantity);
@@ -300,20 +350,64 @@ impl LiveField {
         }
     }
 
-    /// Returns whether the logged cells may be invalid without a checkpoint: one is out of range, or
-    /// deferred units have no cell. The caller must then write that checkpoint.
-    pub(super) fn poll_required_checkpoint(&mut self, links: &[Link]) -> bool {
+    /// Makes the logged cells a valid state by appending a cover to `record` if necessary, or returns
+    /// why only a checkpoint can. The caller must then write that checkpoint.
+    pub(super) fn validate_logged_cells(
+        &mut self,
+        border: &BorderCells,
+        links: &[Link],
+        record: &mut Vec<u8>,
+    ) -> Result<(), CheckpointCause> {
         let min_margin = std::mem::replace(&mut self.min_margin, u64::MAX);
-        if self.deferred_units != 0 || self.logged_units > MAX_UNSETTLED_UNITS {
-            return true;
+        if self.deferred_units != 0 {
+            return Err(CheckpointCause::DeferredSources);
         }
-        min_margin < u64::MAX
-            && match &mut self.pending {
-                Pending::Moves(list) => list.may_have_invalid_cell(&self.values, min_margin),
-                Pending::Baseline(baseline) => {
-                    baseline.may_have_invalid_cell(self.logged_units, links, self.quantity)
-                }
+        if self.logged_units > MAX_UNSETTLED_UNITS {
+            return Err(CheckpointCause::LargeValues);
+        }
+        if min_margin == u64::MAX {
+            return Ok(());
+        }
+        let overdrafts = match &mut self.pending {
+            Pending::Moves(list) => list.find_overdrafts(&self.values, min_margin),
+            Pending::Baseline(baseline) => {
+                let lanes = (links, self.quantity);
+                baseline.find_overdrafts(&self.values, self.logged_units, border, lanes)
             }
+        };
+        let overdrafts = overdrafts.map_err(|_| CheckpointCause::LargeValues)?;
+        match self.mode {
+            _ if overdrafts.is_empty() => Ok(()),
+            CheckpointMode::Exact => Err(CheckpointCause::Overdraft),
+            CheckpointMode::Covered => (self.write_cover(&overdrafts, border, links, record))
+                .ok_or(CheckpointCause::UncoveredOverdraft),
+        }
+    }
+
+    /// Appends a cover of `overdrafts` to `record`, or returns `None` and changes nothing.
+    fn write_cover(
+        &mut self,
+        overdrafts: &[Overdraft],
+        border: &BorderCells,
+        links: &[Link],
+        record: &mut Vec<u8>,
+    ) -> Option<()> {
+        let surpluses = self.surpluses.as_mut()?;
+        let get_excess = |cell, border_index| match &self.pending {
+            Pending::Moves(list) => list.get_excess(cell),
+            Pending::Baseline(baseline) => baseline.get_excess(&self.values, cell, border_index),
+        };
+        let flows = surpluses.sum_flows(border, links, self.quantity);
+        let source_units = u64::try_from(self.pool.source_units).unwrap_or(u64::MAX);
+        let cover = surpluses.plan_cover(overdrafts, (border, &flows), get_excess, source_units)?;
+        self.logged_units = Some(self.logged_units + cover.moved_units)
+            .filter(|&units| units <= MAX_UNSETTLED_UNITS)?;
+        self.pool.source_units -= u128::from(cover.pool_units);
+        surpluses.writes.add_moves(cover.list_additions());
+        self.pending.track_cover(cover.list_additions());
+        write_cover_header(self.quantity, record);
+        encode_sparse_cells(&cover.moves, record);
+        Some(())
     }
 
     /// Appends a checkpoint to `record`.
@@ -332,9 +426,13 @@ impl LiveField {
             }
         };
         assert_eq!(
-            sum, self.deferred_units,
+            sum,
+            self.deferred_units
+                .wrapping_add(self.pool.get_net_units() as u64),
             "quantity {quantity} changed without a source or sink"
         );
-        (self.deferred_units, self.logged_units) = (0, 0);
+        (self.deferred_units, self.logged_units, self.pool) = Default::default();
+        self.surpluses = (self.mode == CheckpointMode::Covered)
+            .then(|| Surpluses::new(self.values.get_cell_count(), links, quantity).into());
     }
 }

@@ -7,24 +7,29 @@
 
 use std::sync::Arc;
 
-use super::border::{count_pairs, for_each_net_flow, sum_net_flow};
+use super::border::{BorderCells, count_pairs, for_each_net_flow, sum_net_flow};
 use super::column::Column;
+use super::cover::apply_cover;
 use super::encoding::{CellVector, get_max_sparse_count};
 use super::parallel::map_columns;
+use super::pool::Pool;
 use crate::codec::{DecodeError, PackedVector, Reader, write_value};
 use crate::sign::{Sign, adjust_total};
 use crate::state::Link;
-use crate::{QuantityId, RecordError};
+use crate::{CheckpointMode, QuantityId, RecordError};
 
 #[derive(Clone, Debug)]
 pub(super) struct LoggedField {
-    quantity: usize,
+    pub quantity: usize,
     /// The values at the latest checkpoint. A clone shares them until the next one.
     pub values: Arc<Column>,
-    /// What commands and exact sources and sinks have added since.
+    /// What commands, covers, and exact sources and sinks have added since.
     pub exact_writes: Column,
+    /// In covered mode, the part of `exact_writes` that commands have deposited.
+    pub deposits: Column,
+    pub pool: Pool,
     /// The `applied - sent` of each cell pair that `values` includes. Missing elements are zero.
-    settled_flows: Vec<u64>,
+    pub settled_flows: Vec<u64>,
     /// Adding the cumulative `applied - sent` gives the units that `values` lacks, modulo 2^128.
     unsettled_offset: u128,
     /// The encoded differences of the latest checkpoint, or nothing. They only guide a repair, so
@@ -41,6 +46,8 @@ impl LoggedField {
         let mut field = Self {
             quantity,
             exact_writes: Column::new(values.get_cell_count()),
+            deposits: Column::new(values.get_cell_count()),
+            pool: Pool::default(),
             values: values.into(),
             settled_flows: Vec::new(),
             unsettled_offset: 0,
@@ -91,6 +98,7 @@ impl LoggedField {
     /// changed by `change`. The result must have the field's total.
     fn settle(&mut self, mut change: i128, links: &[Link]) -> Result<(), RecordError> {
         let absent_column = Column::new(self.values.get_cell_count());
+        (self.deposits, self.pool) = (absent_column.clone(), Pool::default());
         let values = Arc::make_mut(&mut self.values);
         change += values.add_column(&std::mem::replace(&mut self.exact_writes, absent_column));
         for_each_net_flow(links, self.quantity, |pair, cell, flow| {
@@ -124,12 +132,17 @@ impl LoggedField {
             column.encode(output);
         }
         write_value(&self.get_unsettled_units(links), output);
+        self.deposits.encode(output);
+        write_value(&self.pool, output);
     }
 
     fn decode(quantity: usize, encoding: &FieldEncoding, links: &[Link]) -> Self {
-        let &([values, exact_writes, flows], unsettled_units) = encoding;
+        let &([values, exact_writes, flows], unsettled_units, format_4_part) = encoding;
         let mut field = Self::new(quantity, Column::decode(values), links);
         field.exact_writes = Column::decode(exact_writes);
+        if let Some((deposits, pool)) = format_4_part {
+            (field.deposits, field.pool) = (Column::decode(deposits), pool);
+        }
         flows.for_each_value(|pair, flow| {
             let settled_flow = get_settled_flow(&mut field.settled_flows, pair as usize, links);
             *settled_flow = settled_flow.wrapping_sub(flow);
@@ -139,8 +152,9 @@ impl LoggedField {
     }
 }
 
-/// The values, the exact writes, the unsettled flows and the unsettled units of a field.
-type FieldEncoding<'a> = ([CellVector<'a>; 3], i128);
+/// The values, the exact writes, the unsettled flows and the unsettled units of a field, and since
+/// format 4 its deposits and its pool.
+type FieldEncoding<'a> = ([CellVector<'a>; 3], i128, Option<(CellVector<'a>, Pool)>);
 
 #[inline(always)]
 fn get_settled_flow<'a>(flows: &'a mut Vec<u64>, pair: usize, links: &[Link]) -> &'a mut u64 {
@@ -154,6 +168,8 @@ fn get_settled_flow<'a>(flows: &'a mut Vec<u64>, pair: usize, links: &[Link]) ->
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LoggedFields {
     pub(super) fields: Arc<Vec<LoggedField>>,
+    /// A cache for the verification of covers.
+    border: BorderCells,
 }
 
 impl LoggedFields {
@@ -193,8 +209,18 @@ impl LoggedFields {
         Ok(())
     }
 
-    pub fn write_cell(&mut self, quantity: usize, cell: u32, sign: Sign, amount: u64) {
+    /// Writes a command's `amount` to `cell` of a quantity that has the given mode.
+    pub fn write_cell(
+        &mut self,
+        (quantity, mode): (usize, CheckpointMode),
+        cell: u32,
+        sign: Sign,
+        amount: u64,
+    ) {
         let field = self.get_field_mut(quantity);
+        if (sign, mode) == (Sign::Credit, CheckpointMode::Covered) {
+            field.deposits.add_amount(cell, amount);
+        }
         field.exact_writes.add_amount(cell, sign.apply(0, amount).0);
         field.add_to_total(sign, amount.into());
     }
@@ -222,6 +248,40 @@ impl LoggedFields {
     /// Writes `units` whose cells the next checkpoint will give.
     pub fn write_total(&mut self, quantity: usize, sign: Sign, units: u128) {
         self.get_field_mut(quantity).add_to_total(sign, units);
+    }
+
+    /// Like [`write_total`](Self::write_total), for rewindable sources or sinks.
+    pub fn add_to_pool(&mut self, quantity: usize, sign: Sign, units: u128) {
+        let field = self.get_field_mut(quantity);
+        field.add_to_total(sign, units);
+        field.pool.add_units(sign, units);
+    }
+
+    /// Returns each quantity whose pool holds units, with the source or sink that cancels it.
+    pub fn list_pool_cancellations(&self) -> Vec<(usize, Sign, u128)> {
+        let cancellations = self.fields.iter().filter_map(|field| {
+            let (sign, units) = field.pool.plan_cancellation()?;
+            Some((field.quantity, sign, units))
+        });
+        cancellations.collect()
+    }
+
+    /// Empties the pool of `quantity`. Returns the source or sink by which that changes its total.
+    pub fn cancel_pool(&mut self, quantity: usize) -> Option<(Sign, u128)> {
+        let field = self.get_field_mut(quantity);
+        let (sign, units) = std::mem::take(&mut field.pool).plan_cancellation()?;
+        field.add_to_total(sign, units);
+        Some((sign, units))
+    }
+
+    pub fn apply_cover(
+        &mut self,
+        quantity: usize,
+        moves: CellVector,
+        links: &[Link],
+    ) -> Result<(), RecordError> {
+        let field = &mut Arc::make_mut(&mut self.fields)[quantity];
+        apply_cover(field, moves, self.border.update_cells(links), links)
     }
 
     pub fn apply_checkpoint(
@@ -280,6 +340,7 @@ impl LoggedFields {
             field.add_to_total(Sign::Credit, sum_net_flow(links, field.quantity));
         }
         let link = links.remove(index);
+        self.border = BorderCells::default();
         for field in fields {
             field.count_as_settled(links, Sign::Credit);
         }
@@ -311,7 +372,16 @@ impl LoggedFields {
             let values = CellVector::read(reader, cell_count)?;
             let exact_writes = CellVector::read(reader, cell_count)?;
             let flows = CellVector::read(reader, count_pairs(links))?;
-            encodings.push(([values, exact_writes, flows], reader.read_value()?));
+            let unsettled_units = reader.read_value()?;
+            let format_4_part = match reader.get_version() {
+                ..4 => None,
+                _ => Some((CellVector::read(reader, cell_count)?, reader.read_value()?)),
+            };
+            encodings.push((
+                [values, exact_writes, flows],
+                unsettled_units,
+                format_4_part,
+            ));
             value_count += if values.is_sparse() { 0 } else { cell_count };
         }
         let fields = map_columns(quantity_count, value_count, |quantity| {
@@ -319,6 +389,7 @@ impl LoggedFields {
         });
         Ok(Self {
             fields: Arc::new(fields),
+            border: BorderCells::default(),
         })
     }
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use super::Flux;
-use super::border::for_each_net_flow;
+use super::border::{BorderCells, for_each_net_flow};
 use super::column::Column;
 use super::encoding::{encode_dense_cells, encode_sparse_cells};
 use super::kernels::{compute_differences, find_extremes, has_few_values};
@@ -27,6 +27,19 @@ fn get_max_small_count(cell_count: usize) -> usize {
 fn get_max_move_count(cell_count: usize) -> usize {
     (cell_count / 4).max(64)
 }
+
+/// A cell whose logged value is negative.
+pub(super) struct Overdraft {
+    pub cell: u32,
+    pub missing_units: u64,
+    pub live_value: u64,
+}
+
+/// A logged value may exceed `u64::MAX`, or is too large to tell whether it is overdrawn.
+pub(super) struct LargeValues;
+
+/// The overdrawn cells of a field, in ascending order.
+pub(super) type Overdrafts = Result<Vec<Overdraft>, LargeValues>;
 
 /// The unlogged moves of a quiet field.
 #[derive(Default)]
@@ -94,21 +107,37 @@ impl MoveList {
         self.moves.len() <= get_max_small_count(cell_count)
     }
 
-    /// Returns whether a logged cell may be out of range. The latest logged writes left each of the
-    /// `live` cells at least `min_margin` units from the limit towards which they moved it.
-    pub fn may_have_invalid_cell(&mut self, live: &Column, min_margin: u64) -> bool {
+    /// Returns the overdrawn cells. The latest logged writes left each of the `live` cells at least
+    /// `min_margin` units from the limit towards which they moved it.
+    pub fn find_overdrafts(&mut self, live: &Column, min_margin: u64) -> Overdrafts {
+        let mut overdrafts = Vec::new();
         if min_margin >= self.moved_units {
-            return false;
+            return Ok(overdrafts);
         }
         self.merge_moves(live.get_cell_count());
-        let is_invalid = |flux: &Flux| {
-            let difference = flux.amount.cast_signed();
-            live.get_value(flux.to)
-                .checked_sub_signed(difference)
-                .is_none()
-        };
         // Beyond the signed range, the sign of a difference is unknown.
-        i64::try_from(self.moved_units).is_err() || self.moves.iter().any(is_invalid)
+        i64::try_from(self.moved_units).map_err(|_| LargeValues)?;
+        for flux in &self.moves {
+            let (cell, live_value) = (flux.to, live.get_value(flux.to));
+            match live_value.checked_sub_signed(flux.amount.cast_signed()) {
+                Some(_) => {}
+                None if flux.amount.cast_signed() < 0 => return Err(LargeValues),
+                None => overdrafts.push(Overdraft {
+                    cell,
+                    missing_units: flux.amount - live_value,
+                    live_value,
+                }),
+            }
+        }
+        Ok(overdrafts)
+    }
+
+    /// Returns the units by which the logged value of `cell` exceeds the live one. The moves must be
+    /// merged, as they are after [`find_overdrafts`](Self::find_overdrafts) has found one.
+    pub fn get_excess(&self, cell: u32) -> u64 {
+        let index = self.moves.binary_search_by_key(&cell, |flux| flux.to);
+        let difference = index.map_or(0, |index| self.moves[index].amount.cast_signed());
+        difference.min(0).unsigned_abs()
     }
 
     /// Appends the differences, and returns their sum modulo 2^64.
@@ -134,6 +163,8 @@ pub(super) struct Baseline {
     extremes: (u64, u64),
     /// The cells that commands and exact sinks of the open record have debited.
     pub debited_cells: Vec<Range<usize>>,
+    /// The logged value of each border cell at the latest search for overdrafts.
+    border_values: Vec<u64>,
 }
 
 impl Baseline {
@@ -155,33 +186,59 @@ impl Baseline {
             has_large_checkpoint: false,
             extremes,
             debited_cells: Vec::new(),
+            border_values: Vec::new(),
         }
     }
 
-    /// Returns whether a logged cell may be out of range, after logged writes of `logged_units` since
-    /// the checkpoint.
-    pub fn may_have_invalid_cell(
+    /// Returns the overdrawn cells, after logged writes of `logged_units` since the checkpoint.
+    pub fn find_overdrafts(
         &mut self,
+        live: &Column,
         logged_units: u64,
-        links: &[Link],
-        quantity: usize,
-    ) -> bool {
+        border: &BorderCells,
+        (links, quantity): (&[Link], usize),
+    ) -> Overdrafts {
         let (min_value, max_value) = self.extremes;
-        let mut debited_cells = self.debited_cells.drain(..);
-        if !self.has_changes || max_value >= MIN_LARGE_VALUE {
-            return self.has_changes;
+        let (debited_cells, mut overdrafts) = (self.debited_cells.drain(..), Vec::new());
+        if self.has_changes && max_value >= MIN_LARGE_VALUE {
+            return Err(LargeValues);
         }
-        if logged_units <= min_value {
-            return false;
+        if !self.has_changes || logged_units <= min_value {
+            return Ok(overdrafts);
         }
-        add_border_flow(&mut self.values, links, quantity, Sign::Credit);
+        let mut check_cell = |cell: u32, value: u64| {
+            if value.cast_signed() < 0 {
+                overdrafts.push(Overdraft {
+                    cell,
+                    missing_units: value.wrapping_neg(),
+                    live_value: live.get_value(cell),
+                });
+            }
+        };
         let values = &*self.values.make_dense();
-        let is_overdrawn = |value: &u64| value.cast_signed() < 0;
-        let mut border_cells = links.iter().flat_map(|link| &link.local_cells);
-        let has_overdraft = border_cells.any(|&cell| is_overdrawn(&values[cell as usize]))
-            || debited_cells.any(|cells| values[cells].iter().any(is_overdrawn));
-        add_border_flow(&mut self.values, links, quantity, Sign::Debit);
-        has_overdraft
+        self.border_values = border.sum_flows(links, quantity, &[]);
+        for (value, &cell) in self.border_values.iter_mut().zip(border.get_cells()) {
+            *value = value.wrapping_add(values[cell as usize]);
+            check_cell(cell, *value);
+        }
+        for cell in debited_cells.flatten() {
+            if values[cell].cast_signed() < 0 && border.find_index(cell as u32).is_none() {
+                check_cell(cell as u32, values[cell]);
+            }
+        }
+        overdrafts.sort_by_key(|overdraft| overdraft.cell);
+        overdrafts.dedup_by_key(|overdraft| overdraft.cell);
+        Ok(overdrafts)
+    }
+
+    /// Returns the units by which the logged value of `cell` exceeds the `live` one. Call it after
+    /// [`find_overdrafts`](Self::find_overdrafts) has found one.
+    pub fn get_excess(&self, live: &Column, cell: u32, border_index: Option<usize>) -> u64 {
+        let value = match border_index {
+            Some(index) => self.border_values[index],
+            None => self.values.get_value(cell),
+        };
+        (value.cast_signed().max(0).cast_unsigned()).saturating_sub(live.get_value(cell))
     }
 
     pub fn count_writes(&mut self, write_count: usize) {
@@ -243,6 +300,15 @@ impl Pending {
             let debits = moves.iter().filter(|flux| flux.amount.cast_signed() < 0);
             (baseline.debited_cells)
                 .extend(debits.map(|flux| flux.to as usize..flux.to as usize + 1));
+        }
+    }
+
+    /// Includes the `additions` of a cover, which change only the logged values.
+    pub fn track_cover(&mut self, additions: impl Iterator<Item = Flux>) {
+        match self {
+            // Each addition reduces a difference, so `moved_units` remains a bound.
+            Self::Moves(list) => list.moves.extend(additions.map(Flux::invert)),
+            Self::Baseline(baseline) => baseline.values.add_moves(additions),
         }
     }
 

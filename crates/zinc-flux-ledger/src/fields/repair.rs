@@ -38,7 +38,7 @@ impl Repair {
             values: Column::clone(&field.values),
             differences: None,
             logged_units: 0,
-            surplus: field.get_unsettled_units(links),
+            surplus: (field.get_unsettled_units(links)).wrapping_sub(field.pool.get_net_units()),
         };
         let mut include_units = |amount: u64| {
             repair.logged_units = repair.logged_units.max(amount.cast_signed().unsigned_abs());

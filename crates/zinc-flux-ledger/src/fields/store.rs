@@ -9,18 +9,20 @@ use std::time::Duration;
 
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, load_values, prefetch_item};
 
+use super::border::BorderCells;
 use super::column::Column;
 use super::flux::FluxList;
 use super::kernels::Change;
+use super::meter::{CheckpointMeter, CheckpointScope, FrequentCheckpoint};
 use super::parallel::map_columns;
 use super::pending::Pending;
 use super::repair::Repair;
 use super::undo::{Logging, Target, UndoLog};
-use super::{Flux, LiveField, LoggedFields};
+use super::{LiveField, LoggedFields};
 use crate::record::write_checkpoint_header;
 use crate::sign::Sign;
 use crate::state::Link;
-use crate::{QuantityDefinition, QuantityId, Refusal, WriteError};
+use crate::{CheckpointMode, QuantityDefinition, QuantityId, Refusal, WriteError};
 
 /// The columns that one tick loads whole fit a level 2 cache.
 const MAX_LOADED_BYTES: usize = 256 << 10;
@@ -45,10 +47,13 @@ pub(crate) struct FieldStore {
     border_line_cells: Vec<u32>,
     /// The quantities whose columns were dense at the latest review.
     dense_quantities: Vec<usize>,
+    border: BorderCells,
+    meter: CheckpointMeter,
 }
 
 impl FieldStore {
     /// Starts from the committed `logged` fields, and appends the checkpoints that repair them.
+    /// The caller must have logged the cancellation of their pools.
     pub fn new(
         logged: &LoggedFields,
         quantities: &[QuantityDefinition],
@@ -71,6 +76,8 @@ impl FieldStore {
             zeros: OnceLock::new(),
             border_line_cells,
             dense_quantities: Vec::new(),
+            border: BorderCells::default(),
+            meter: CheckpointMeter::default(),
         };
         let repairs = map_columns(quantities.len(), logged.count_stored_values(), |quantity| {
             let column = logged.get_column(quantity, links);
@@ -95,8 +102,8 @@ impl FieldStore {
 
     fn push_field(&mut self, definition: &QuantityDefinition, values: Column, logged_units: u64) {
         let quantity = self.fields.len();
-        self.fields
-            .push(LiveField::new(quantity, values, logged_units));
+        let mode = definition.checkpoint_mode;
+        (self.fields).push(LiveField::new(quantity, mode, values, logged_units));
         let group = self.groups.entry(definition.checkpoint_group);
         group.or_default().push(quantity);
         self.group_ids.push(definition.checkpoint_group);
@@ -141,10 +148,7 @@ impl FieldStore {
 
     /// Writes a command's `amount` to `cell`. The opposite write reverts it.
     pub fn write_cell(&mut self, quantity: usize, cell: u32, sign: Sign, amount: u64) {
-        let field = self.get_field_mut(quantity);
-        field.write_transfer(cell, sign, amount);
-        let addition = Flux::from_addition(cell, sign.apply(0, amount).0);
-        field.pending.track_logged_moves(&[addition]);
+        self.get_field_mut(quantity).write_cell(cell, sign, amount);
         self.count_logged_units(quantity, amount.into());
     }
 
@@ -274,39 +278,57 @@ impl FieldStore {
         std::mem::take(&mut self.undo_log).release();
     }
 
-    /// Returns whether the live values of `quantity` differ from the logged ones.
-    pub fn has_changes(&self, quantity: usize) -> bool {
-        self.fields[quantity].pending.has_changes()
-    }
-
-    /// Appends the checkpoints without which the logged cells would not be a valid state.
+    /// Appends the covers and checkpoints without which the logged cells would not be a valid state.
     pub fn checkpoint_written_fields(&mut self, links: &[Link], record: &mut Vec<u8>) {
         while let Some(quantity) = self.written_quantities.pop() {
-            let (field, group) = (&mut self.fields[quantity], self.group_ids[quantity]);
-            if field.poll_required_checkpoint(links) {
-                field.write_checkpoint(links, record);
-                self.checkpoint_groups(|id| id == group, links, record);
+            let (field, start) = (&mut self.fields[quantity], record.len());
+            let border = self.border.update_cells(links);
+            if let Err(cause) = field.validate_logged_cells(border, links, record) {
+                let scope = self.checkpoint_quantity(quantity, links, record);
+                let trigger = (QuantityId(quantity as u16), cause);
+                (self.meter).count_checkpoint(scope, trigger, record.len() - start);
             }
         }
     }
 
-    /// Appends the checkpoints of the groups that `is_selected`.
-    pub fn checkpoint_groups(
+    /// Appends a checkpoint of `quantity`, and of the quantities that must rewind with it.
+    fn checkpoint_quantity(
         &mut self,
-        is_selected: impl Fn(u16) -> bool,
+        quantity: usize,
         links: &[Link],
         record: &mut Vec<u8>,
-    ) {
-        for quantity in select_quantities(&self.groups, is_selected) {
-            if self.has_changes(quantity) {
-                self.fields[quantity].write_checkpoint(links, record);
+    ) -> CheckpointScope {
+        self.fields[quantity].write_checkpoint(links, record);
+        if self.fields[quantity].mode == CheckpointMode::Covered {
+            return CheckpointScope::Quantity(quantity);
+        }
+        let group = self.group_ids[quantity];
+        for &quantity in &self.groups[&group] {
+            let field = &mut self.fields[quantity];
+            if field.mode == CheckpointMode::Exact && field.pending.has_changes() {
+                field.write_checkpoint(links, record);
             }
+        }
+        CheckpointScope::Group(group)
+    }
+
+    /// Makes the logged values of `quantity` equal the live ones.
+    pub fn log_changes(&mut self, quantity: usize, links: &[Link], record: &mut Vec<u8>) {
+        if self.fields[quantity].pending.has_changes() {
+            self.checkpoint_quantity(quantity, links, record);
         }
     }
 
-    /// Like [`checkpoint_groups`](Self::checkpoint_groups), for the groups whose interval ends: those
-    /// that `is_due`, and those whose interval has lasted `max_duration` at `now`. Their
-    /// fields also take the form that suited that interval.
+    /// Appends a checkpoint of each field whose live values differ from the logged ones.
+    pub fn checkpoint_fields(&mut self, links: &[Link], record: &mut Vec<u8>) {
+        for field in (self.fields.iter_mut()).filter(|field| field.pending.has_changes()) {
+            field.write_checkpoint(links, record);
+        }
+    }
+
+    /// Appends the checkpoints of the groups whose interval ends with the tick at `now`: those that
+    /// `is_due`, and those whose interval has lasted `max_duration`. Their fields also take the form
+    /// that suited that interval.
     pub fn end_interval(
         &mut self,
         is_due: impl Fn(u16) -> bool,
@@ -314,6 +336,7 @@ impl FieldStore {
         links: &[Link],
         record: &mut Vec<u8>,
     ) {
+        self.meter.count_tick(now);
         let is_selected = |group| {
             let end_time = self.interval_end_times.entry(group).or_insert(now);
             let has_ended = is_due(group) || now.saturating_sub(*end_time) >= max_duration;
@@ -341,10 +364,20 @@ impl FieldStore {
 
     /// Appends all checkpoints, after which lane counters may change without their cells.
     pub fn detach_from_counters(&mut self, links: &[Link], record: &mut Vec<u8>) {
-        self.checkpoint_groups(|_| true, links, record);
-        for field in &mut self.fields {
-            field.pending = Pending::default();
-        }
+        self.checkpoint_fields(links, record);
+        self.fields.iter_mut().for_each(LiveField::reset_tracking);
+        self.border = BorderCells::default();
+    }
+
+    /// Changes the mode of `quantity`, which has no unlogged changes.
+    pub fn set_mode(&mut self, quantity: usize, mode: CheckpointMode) {
+        self.fields[quantity].mode = mode;
+        self.fields[quantity].reset_tracking();
+    }
+
+    /// Returns what was checkpointed in most of the recent ticks.
+    pub fn get_frequent_checkpoints(&self) -> &[FrequentCheckpoint] {
+        &self.meter.frequent_checkpoints
     }
 }
 

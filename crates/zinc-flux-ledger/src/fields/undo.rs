@@ -27,6 +27,8 @@ pub(crate) enum Logging {
     Exact,
     /// The total. The cells follow with the next checkpoint.
     Deferred,
+    /// The total, which a new leader cancels unless a checkpoint has logged the cells.
+    Rewindable,
 }
 
 /// The field that a write changes, and how it is logged.

@@ -1,19 +1,52 @@
 //! When the leader checkpoints its fields.
 //!
-//! Invariant: the quantities of one checkpoint group are checkpointed together, so that a failover
-//! rewinds them to the same tick.
+//! Invariant: the quantities of one checkpoint group that are in exact mode are checkpointed together,
+//! so that a failover rewinds them to the same tick. Those in covered mode share only its interval.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use super::RegionLeader;
-use crate::QuantityId;
 use crate::codec::mix_bits;
+use crate::record::Event;
+use crate::{FrequentCheckpoint, QuantityDefinition, QuantityId, WriteError};
 
 impl RegionLeader {
     /// Logs the cells of all quantities. Call it before a planned handover and at shutdown.
     pub fn checkpoint_fields(&mut self) {
-        (self.fields).checkpoint_groups(|_| true, &self.logged.links, &mut self.record);
+        (self.fields).checkpoint_fields(&self.logged.links, &mut self.record);
+    }
+
+    /// Like [`add_quantities`](Self::add_quantities), and also adopts the checkpoint modes of
+    /// `registry`, unless the region has those of this `mode_revision` or a later one.
+    pub fn update_registry(
+        &mut self,
+        registry: &[(QuantityDefinition, u64)],
+        mode_revision: u64,
+    ) -> Result<(), WriteError> {
+        self.add_quantities(registry)?;
+        if self.logged.checkpoint_mode_revision >= Some(mode_revision) {
+            return Ok(());
+        }
+        let definitions = (0..).zip(&self.logged.quantities).zip(registry);
+        let modes = Vec::from_iter(definitions.filter_map(|((id, current), (definition, _))| {
+            let mode = definition.checkpoint_mode;
+            (mode != current.checkpoint_mode).then_some((QuantityId(id), mode))
+        }));
+        if !modes.is_empty() {
+            // A quantity that becomes exact must rewind to the same tick as its group.
+            self.checkpoint_fields();
+        }
+        for &(quantity, mode) in &modes {
+            self.fields.set_mode(quantity.0.into(), mode);
+        }
+        self.append_event(&Event::SetCheckpointModes(mode_revision, modes));
+        Ok(())
+    }
+
+    /// Returns the groups and covered quantities that were checkpointed in most of the recent ticks.
+    pub fn get_frequent_checkpoints(&self) -> &[FrequentCheckpoint] {
+        self.fields.get_frequent_checkpoints()
     }
 
     /// Checkpoints `quantity` and returns the values of its `cells`. They may leave the region only
@@ -24,10 +57,7 @@ impl RegionLeader {
     /// Panics if the region lacks `quantity` or one of `cells`.
     pub fn checkpoint_and_read(&mut self, quantity: QuantityId, cells: Range<usize>) -> Vec<u64> {
         let quantity = usize::from(quantity.0);
-        if self.fields.has_changes(quantity) {
-            let group = self.logged.quantities[quantity].checkpoint_group;
-            (self.fields).checkpoint_groups(|id| id == group, &self.logged.links, &mut self.record);
-        }
+        (self.fields).log_changes(quantity, &self.logged.links, &mut self.record);
         self.fields.get_field_mut(quantity).copy_range(cells)
     }
 

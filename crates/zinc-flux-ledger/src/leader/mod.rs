@@ -28,11 +28,11 @@ pub use topology::{StepAction, StepError, TopologyStep};
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::fields::FieldStore;
 use crate::halo::{HaloEncoder, HaloView};
-use crate::record::{Event, write_event};
+use crate::record::{Event, write_event, write_pool_cancellation};
 use crate::state::{HistoryId, Link, RegistryFacts, Undo};
 use crate::{
-    AccountId, DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState,
-    TickRate, WriteError,
+    AccountId, DeferrableRecord, FAILOVER_REWIND_REASON, LedgerConfig, LinkId, QuantityId, Refusal,
+    RegionId, RegionState, TickRate, WriteError,
 };
 
 /// The capacity that the open record retains between ticks.
@@ -104,7 +104,8 @@ pub struct RegionLeader {
 }
 
 impl RegionLeader {
-    /// Starts from the committed `state`. If cells of that are overdrawn, the open record repairs them.
+    /// Starts from the committed `state`. The open record cancels its rewindable sources and sinks,
+    /// and repairs any overdrawn cells.
     pub fn new(state: &RegionState, config: LedgerConfig) -> Self {
         let mut logged = state.clone();
         logged.feed = Default::default();
@@ -112,6 +113,11 @@ impl RegionLeader {
         logged.keys.convert_format_1();
         logged.fields = Default::default();
         let (mut record, cell_count) = (OpenRecord::new(), state.cell_count as usize);
+        for (quantity, sign, units) in state.fields.list_pool_cancellations() {
+            write_pool_cancellation(quantity, &mut record);
+            let quantity = QuantityId(quantity as u16);
+            (logged.reasons).add_total(FAILOVER_REWIND_REASON, quantity, sign, units);
+        }
         let fields = FieldStore::new(
             &state.fields,
             &state.quantities,

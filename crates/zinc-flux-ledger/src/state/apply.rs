@@ -9,11 +9,12 @@ use zinc_flux_prefetch::prefetch_slice;
 
 use super::{Link, RegionState};
 use crate::codec::{DecodeError, Reader, check_field, for_each_section_vector};
+use crate::fields::CellVector;
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, ReasonWrite};
 use crate::{
-    AccountId, BorderState, CutMarker, LinkId, NoticeKind, QuantityId, ReconcileError, Refusal,
-    RegionId,
+    AccountId, BorderState, CheckpointMode, CoverError, CutMarker, FAILOVER_REWIND_REASON, LinkId,
+    NoticeKind, QuantityId, ReconcileError, Refusal, RegionId,
 };
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
@@ -60,6 +61,11 @@ pub enum RecordError {
         quantity: QuantityId,
         imbalance: i128,
     },
+    #[error("the cover of quantity {quantity} is invalid: {error}")]
+    InvalidCover {
+        quantity: QuantityId,
+        error: CoverError,
+    },
     #[error("the effects of a logged command create or destroy units without a source or sink")]
     UnbalancedEffects,
     #[error("the state refuses a logged write: {0}")]
@@ -105,8 +111,12 @@ fn apply_entries(
                 quantity,
                 reason,
                 total,
+                is_rewindable,
             } => {
-                state.fields.write_total(quantity, sign, total);
+                match is_rewindable {
+                    true => state.fields.add_to_pool(quantity, sign, total),
+                    false => state.fields.write_total(quantity, sign, total),
+                }
                 state
                     .reasons
                     .add_total(reason, QuantityId(quantity as u16), sign, total);
@@ -118,6 +128,8 @@ fn apply_entries(
                 quantity,
                 differences,
             } => (state.fields).apply_checkpoint(quantity, differences, &state.links)?,
+            Entry::Cover { quantity, moves } => state.apply_cover(quantity, moves)?,
+            Entry::PoolCancellation { quantity } => state.cancel_pool(quantity),
             Entry::Tick => {
                 state.tick = state.tick.wrapping_add(1);
                 summary.tick = Some(state.tick);
@@ -180,6 +192,31 @@ impl RegionState {
         if let Err(error) = apply_entries(self, Reader::new(entries), &mut AppliedRecord::default())
         {
             panic!("region {} produced an invalid entry: {error}", self.id);
+        }
+    }
+
+    /// Cancels the rewindable sources and sinks that no checkpoint has assigned to cells, as a new
+    /// leader would. Call it before using the cells of a state that no leader continues.
+    pub fn cancel_rewindable_pools(&mut self) {
+        for (quantity, ..) in self.fields.list_pool_cancellations() {
+            self.cancel_pool(quantity);
+        }
+    }
+
+    fn cancel_pool(&mut self, quantity: usize) {
+        if let Some((sign, units)) = self.fields.cancel_pool(quantity) {
+            let quantity = QuantityId(quantity as u16);
+            (self.reasons).add_total(FAILOVER_REWIND_REASON, quantity, sign, units);
+        }
+    }
+
+    fn apply_cover(&mut self, quantity: usize, moves: CellVector) -> Result<(), RecordError> {
+        match self.quantities[quantity].checkpoint_mode {
+            CheckpointMode::Covered => self.fields.apply_cover(quantity, moves, &self.links),
+            CheckpointMode::Exact => Err(RecordError::InvalidCover {
+                quantity: QuantityId(quantity as u16),
+                error: CoverError::ExactMode,
+            }),
         }
     }
 
@@ -281,6 +318,14 @@ impl RegionState {
                     .iter_mut()
                     .for_each(|link| link.add_quantity(bound));
                 (self.fields).push_field(self.cell_count as usize, Vec::new(), &self.links);
+            }
+            Event::SetCheckpointModes(revision, modes) => {
+                self.checkpoint_mode_revision = Some(revision);
+                for (quantity, mode) in modes {
+                    let quantity = usize::from(quantity.0);
+                    check_field(quantity < self.quantities.len(), "quantity", quantity)?;
+                    self.quantities[quantity].checkpoint_mode = mode;
+                }
             }
             Event::SetDefaultBound(quantity, bound) => {
                 check_bound(bound)?;

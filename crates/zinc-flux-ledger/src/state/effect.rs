@@ -299,7 +299,10 @@ impl RegionState {
                 (fields.get_field_mut(quantity)).check_write(cell, sign, amount)?;
                 fields.write_cell(quantity, cell, sign, amount);
             }
-            None => self.fields.write_cell(quantity, cell, sign, amount),
+            None => {
+                let mode = self.quantities[quantity].checkpoint_mode;
+                self.fields.write_cell((quantity, mode), cell, sign, amount);
+            }
         }
         Ok(Undo::Cell {
             quantity,

@@ -154,7 +154,9 @@ impl RegionState {
         self.check_merge_payload(payload)?;
         for (quantity, cells) in payload.cells.iter().enumerate() {
             for &(cell, amount) in cells {
-                self.fields.write_cell(quantity, cell, Sign::Credit, amount);
+                let mode = self.quantities[quantity].checkpoint_mode;
+                self.fields
+                    .write_cell((quantity, mode), cell, Sign::Credit, amount);
             }
         }
         Ok(())

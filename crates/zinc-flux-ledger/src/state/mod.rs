@@ -93,6 +93,8 @@ pub struct RegionState {
     pub(crate) quantities: Vec<QuantityDefinition>,
     /// The escrow bound with which each quantity was added to the running region, since format 3.
     default_bounds: BTreeMap<QuantityId, u64>,
+    /// The directory's revision of the checkpoint modes in `quantities`. A restore makes it unknown.
+    pub(crate) checkpoint_mode_revision: Option<u64>,
     pub(crate) applied_index: u64,
     pub(crate) tick: u64,
     pub(crate) tick_rate: TickRate,
@@ -155,6 +157,11 @@ impl RegionState {
             bound.copied().unwrap_or(DEFAULT_ESCROW_BOUND)
         });
         self.quantities.iter().cloned().zip(bounds).collect()
+    }
+
+    /// Returns the directory's revision of the region's checkpoint modes, or `None` after a restore.
+    pub fn get_checkpoint_mode_revision(&self) -> Option<u64> {
+        self.checkpoint_mode_revision
     }
 
     /// Returns the ID of the quantity called `name`.

@@ -29,6 +29,7 @@ use crate::{AccountId, CutMarker, LinkDefinition, RegionContents, RegionDefiniti
 enum Section {
     DeliveryHistories(DeliveryHistories),
     TailStart(HistoryPosition),
+    CheckpointModeRevision(Option<u64>),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -80,6 +81,7 @@ impl RegionState {
             cell_count: definition.cell_count,
             host_parameters: definition.host_parameters.clone(),
             quantities: definition.quantities.clone(),
+            checkpoint_mode_revision: Some(0),
             applied_index: 0,
             tick: 0,
             tick_rate: definition.tick_rate,
@@ -215,6 +217,10 @@ impl RegionState {
         if let Some(position) = self.history.tail_start {
             write_value(&Section::TailStart(position), &mut sections);
         }
+        if self.checkpoint_mode_revision != Some(0) {
+            let section = Section::CheckpointModeRevision(self.checkpoint_mode_revision);
+            write_value(&section, &mut sections);
+        }
         sections
     }
 
@@ -251,6 +257,7 @@ impl RegionState {
             held_messages: read_format_2_value(&mut reader)?,
             default_bounds: read_format_3_value(&mut reader)?,
             is_tick_rate_overridden: read_format_3_value(&mut reader)?,
+            checkpoint_mode_revision: Some(0),
             fields: LoggedFields::default(),
             cuts: Default::default(),
         };
@@ -274,6 +281,9 @@ impl RegionState {
         while reader.get_version() > 2 && !reader.is_empty() {
             match reader.read_value()? {
                 Section::TailStart(position) => state.history.tail_start = Some(position),
+                Section::CheckpointModeRevision(revision) => {
+                    state.checkpoint_mode_revision = revision
+                }
                 Section::DeliveryHistories(histories) => {
                     state.deliveries.restore_histories(histories)?
                 }
@@ -294,6 +304,7 @@ impl RegionState {
             history,
             deliveries,
             reported_recovery_count,
+            checkpoint_mode_revision,
             // `WorldTopology::from_cut` continues above its position.
             topology: _,
             accounts,
@@ -317,6 +328,8 @@ impl RegionState {
             keys: _,
         } = self;
         (*applied_index, *marker, *cuts, *reported_recovery_count) = Default::default();
+        // The backup may have been taken while a mode was changing.
+        *checkpoint_mode_revision = None;
         history.is_restored = true;
         deliveries.reset_epochs();
         accounts.arrival_indexes.clear();

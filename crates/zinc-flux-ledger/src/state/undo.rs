@@ -143,7 +143,7 @@ impl RegionState {
         }
     }
 
-    /// Reverts the transfers among `entries`, which the leader has applied.
+    /// Reverts the transfers and the additions to pools among `entries`, which the leader has applied.
     pub(crate) fn revert_entries(&mut self, entries: &[u8], fields: &mut FieldStore) {
         let mut reader = Reader::new(entries);
         while !reader.is_empty() {
@@ -165,13 +165,24 @@ impl RegionState {
                     });
                 }
                 Entry::Tick => self.tick -= 1,
+                Entry::DeferredReason {
+                    sign,
+                    quantity,
+                    total,
+                    is_rewindable: true,
+                    ..
+                } => (fields.get_field_mut(quantity)).add_to_pool(sign, total.wrapping_neg()),
                 Entry::Reason(_)
                 | Entry::DeferredReason { .. }
                 | Entry::Command(_)
                 | Entry::Effects(_)
                 | Entry::Format1Command { .. }
                 | Entry::Event(_) => {}
-                Entry::Acknowledge { .. } | Entry::Checkpoint { .. } | Entry::Lanes { .. } => {
+                Entry::Acknowledge { .. }
+                | Entry::Checkpoint { .. }
+                | Entry::Cover { .. }
+                | Entry::PoolCancellation { .. }
+                | Entry::Lanes { .. } => {
                     unreachable!("the leader writes no such entry after a savepoint")
                 }
             }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a move changes only live values, and reaches the log with the next field checkpoint.
 //! The total of a source or a sink is always in the tick's own record, because rewinding half of a
-//! conversion would duplicate matter.
+//! conversion would duplicate matter. Only a rewindable one can be cancelled by a later leader.
 
 use std::ops::Range;
 
@@ -107,6 +107,35 @@ impl OpenTick {
         self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
+    /// Like [`apply_deferred_sources`](Self::apply_deferred_sources), but causes no checkpoint. A
+    /// failover rewinds these sources like interior flow, and logs that under `failover_rewind`.
+    ///
+    /// Use it only for sources without a counterpart, such as sunlight. In a conversion, such as water
+    /// to steam, one half could be rewound without the other.
+    pub fn apply_rewindable_sources(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        let kind = (Sign::Credit, Logging::Rewindable);
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
+    }
+
+    /// Like [`apply_deferred_sinks`](Self::apply_deferred_sinks), for sinks without a counterpart,
+    /// such as radiation. See [`apply_rewindable_sources`](Self::apply_rewindable_sources).
+    pub fn apply_rewindable_sinks(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        let kind = (Sign::Debit, Logging::Rewindable);
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
+    }
+
     fn write_with_reason(
         &mut self,
         (sign, logging): (Sign, Logging),
@@ -146,7 +175,11 @@ impl OpenTick {
                 encode_vector(amounts, &mut leader.record);
             }
             Logging::Deferred => {
-                write_deferred_reason(sign, index, reason, total, &mut leader.record)
+                write_deferred_reason((sign, false), index, reason, total, &mut leader.record)
+            }
+            Logging::Rewindable => {
+                write_deferred_reason((sign, true), index, reason, total, &mut leader.record);
+                leader.fields.get_field_mut(index).add_to_pool(sign, total);
             }
         }
         leader

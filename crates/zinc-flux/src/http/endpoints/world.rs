@@ -41,6 +41,7 @@ pub(super) fn encode_world(session: &Session, world: &WorldSummary, region_count
                 unit: definition.unit.clone(),
                 scale: definition.scale.into(),
                 checkpoint_group: definition.checkpoint_group,
+                checkpoint_mode: definition.checkpoint_mode,
                 escrow_bound: escrow_bound.into(),
             });
     World {
@@ -149,6 +150,7 @@ pub async fn add_quantity(
             unit: quantity.unit,
             scale: quantity.scale.0,
             checkpoint_group: quantity.checkpoint_group,
+            checkpoint_mode: quantity.checkpoint_mode,
         },
         escrow_bound: quantity.escrow_bound.0,
     };

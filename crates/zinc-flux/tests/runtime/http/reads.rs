@@ -147,6 +147,7 @@ async fn traces_a_source_of_a_quantity_added_while_a_node_is_down() {
         unit: "g".into(),
         scale: Amount(1),
         checkpoint_group: 0,
+        checkpoint_mode: Default::default(),
         escrow_bound: Amount(1000),
     };
     poll_until(async || {
