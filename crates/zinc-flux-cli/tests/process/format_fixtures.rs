@@ -1,7 +1,8 @@
 //! Data directories and backups of each format version, which every later version must open.
 //!
-//! Invariant: a committed archive is never rewritten. Each holds the data directories of a killed
-//! cluster, a backup and an audit export. It holds no secret: the tests issue new certificates.
+//! Invariant: a committed archive is never rewritten. Each holds the data directories of a stopped
+//! cluster, a backup and an audit export, and since format 3 a world export. It holds no secret: the
+//! tests issue new certificates.
 
 mod history;
 mod lost_node;
@@ -21,17 +22,22 @@ use crate::harness::{
 };
 
 /// One directory per change to what nodes write, oldest first.
-const FIXTURE_NAMES: [&str; 4] = [
+const FIXTURE_NAMES: [&str; 6] = [
     "format-1",
     "format-1-encoded-lanes",
     "format-1-merged-syncs",
     "format-2",
+    "format-3",
+    "format-3-clean-stop",
 ];
+/// Those of [`FIXTURE_NAMES`] that hold a world export.
+const EXPORTED_FIXTURE_NAMES: [&str; 1] = ["format-3"];
 const NODE_COUNTS: [usize; 2] = [1, 3];
 const WORLD_ID: WorldId = WorldId(0x5a46_0001);
 /// A data directory stores its peers' addresses. These are above Linux's ephemeral ports.
 const FIRST_PEER_PORT: u16 = 61_700;
 const EXPORT_FILE_NAME: &str = "fixture-export.jsonl";
+const WORLD_FILE_NAME: &str = "fixture-world.jsonl";
 const BACKUP_FILE_NAME: &str = "fixture.backup";
 const RESIDENT_ACCOUNT: u64 = 7;
 const CARRIED_ACCOUNT: u64 = 42;
@@ -78,6 +84,13 @@ fn post_commands(api: &Api) {
 
 /// Checks that each of [`list_commands`] took effect exactly once.
 fn check_command_effects(api: &Api) {
+    check_contents(api);
+    let (_, feed) = api.get_resource(&format!("/v1/regions/{FAST_REGION}/feed"));
+    assert_eq!(list_elements(&feed["entries"]).len(), list_commands().len());
+}
+
+/// Checks the accounts, state and cells that [`list_commands`] leaves.
+fn check_contents(api: &Api) {
     let read_resource = |region: u64, path: &str| {
         let (status, body) = api.get_resource(&format!("/v1/regions/{region}/{path}"));
         assert_eq!(status, 200, "region {region}, {path}: {body}");
@@ -98,8 +111,6 @@ fn check_command_effects(api: &Api) {
     );
     let cell_range = read_resource(FAST_REGION, "cells?quantities=gold&cell_count=2");
     assert_eq!(cell_range["cells"]["gold"], json!(["970", "1000"]));
-    let feed = read_resource(FAST_REGION, "feed");
-    assert_eq!(list_elements(&feed["entries"]).len(), list_commands().len());
 }
 
 fn check_world(cluster: &mut Cluster) {
@@ -206,7 +217,7 @@ fn start_small_world(node_count: usize) -> Cluster {
     cluster
 }
 
-fn write_fixture(node_count: usize) {
+fn write_fixture(name: &str, node_count: usize, signal: Signal) {
     let mut cluster = start_small_world(node_count);
     for arguments in ["quantity add gems", "token create reader --scope read"] {
         cluster.workspace.run_command(arguments);
@@ -223,11 +234,18 @@ fn write_fixture(node_count: usize) {
         let mut amounts = totals["escrow"].as_object().unwrap().values();
         amounts.any(|amount| parse_amount(amount) > 0)
     });
-    archive_cluster(cluster, FIXTURE_NAMES.last().unwrap(), node_count, &[]);
+    archive_cluster(cluster, name, node_count, signal, &[]);
 }
 
-/// Exports a cut, takes a backup, kills the nodes, and archives the results with `file_names`.
-fn archive_cluster(mut cluster: Cluster, name: &str, node_count: usize, file_names: &[&str]) {
+/// Exports a cut and the world, takes a backup, stops the nodes with `signal`, and archives the results
+/// with `file_names`.
+fn archive_cluster(
+    mut cluster: Cluster,
+    name: &str,
+    node_count: usize,
+    signal: Signal,
+    file_names: &[&str],
+) {
     let archive_path = get_archive_path(name, node_count);
     assert!(!archive_path.exists(), "{archive_path:?} already exists");
     cluster
@@ -236,10 +254,12 @@ fn archive_cluster(mut cluster: Cluster, name: &str, node_count: usize, file_nam
     cluster
         .workspace
         .run_command(&format!("backup {BACKUP_FILE_NAME}"));
+    (cluster.workspace).run_command(&format!("export {WORLD_FILE_NAME}"));
     let nodes: Vec<_> = (0..node_count).collect();
-    cluster.stop_nodes(&nodes, Signal::KILL);
+    cluster.stop_nodes(&nodes, signal);
 
-    let mut members = vec![EXPORT_FILE_NAME.to_owned(), BACKUP_FILE_NAME.to_owned()];
+    let mut members =
+        Vec::from([EXPORT_FILE_NAME, BACKUP_FILE_NAME, WORLD_FILE_NAME].map(String::from));
     members.extend(file_names.iter().map(|&name| name.to_owned()));
     members.extend(
         nodes
@@ -271,6 +291,17 @@ fn data_directories_of_every_version_open() {
 fn backups_of_every_version_restore() {
     for (node_count, workspace) in extract_fixtures(&FIXTURE_NAMES) {
         check_world(&mut restore_backup(workspace, node_count));
+    }
+}
+
+#[test]
+fn world_exports_of_every_version_import() {
+    for (node_count, workspace) in extract_fixtures(&EXPORTED_FIXTURE_NAMES) {
+        fs::remove_dir_all(workspace.get_path("zinc-flux-data")).unwrap();
+        let arguments = format!("--import {WORLD_FILE_NAME} --nodes {node_count}");
+        let mut cluster = Cluster::start_in(workspace, &arguments);
+        check_contents(&cluster.connect_api());
+        cluster.check_export();
     }
 }
 
@@ -435,7 +466,9 @@ fn account_merge_is_refused_while_the_sender_of_a_copy_in_transit_holds_another_
 #[ignore = "writes the archives of a new format version into the source tree"]
 fn write_fixtures() {
     let _lock = lock_peer_ports();
+    let [.., killed_name, stopped_name] = FIXTURE_NAMES;
     for node_count in NODE_COUNTS {
-        write_fixture(node_count);
+        write_fixture(killed_name, node_count, Signal::KILL);
+        write_fixture(stopped_name, node_count, Signal::TERM);
     }
 }

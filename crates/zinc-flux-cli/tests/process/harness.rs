@@ -66,7 +66,10 @@ impl Workspace {
     }
 
     fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_zinc-flux"));
+        // The fixtures of a released format are written by that release's binary.
+        let binary_path = std::env::var_os("ZINC_FLUX_TEST_BINARY")
+            .unwrap_or_else(|| env!("CARGO_BIN_EXE_zinc-flux").into());
+        let mut command = Command::new(binary_path);
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.0)

@@ -134,6 +134,19 @@ impl TestCluster {
         cluster
     }
 
+    /// Starts one node on each of `disks`, at `time`.
+    pub fn from_disks(time: Duration, disks: Vec<SimulatedFileSystem>) -> Self {
+        let mut cluster = Self::new(disks.len() as u32, |_| {});
+        cluster.time = time;
+        // The boot IDs must differ from those of the processes that wrote the disks.
+        cluster.start_count = 1000;
+        for (node, disk) in (0..).zip(disks) {
+            cluster.nodes[node as usize].disk = disk;
+            cluster.start_node(node);
+        }
+        cluster
+    }
+
     pub fn get_now(&self) -> Now {
         Now {
             monotonic: self.time,

@@ -9,6 +9,7 @@ mod change_readers;
 mod commands;
 mod creation;
 mod failover;
+mod format_3;
 mod handover;
 mod harness;
 mod healing;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -19,7 +20,7 @@ use crate::harness::{
 };
 
 /// Oldest first.
-const FIXTURE_NAMES: [&str; 1] = ["format-2-history"];
+const FIXTURE_NAMES: [&str; 2] = ["format-2-history", "format-3-history"];
 const RESPONSES_FILE_NAME: &str = "responses.json";
 const FINAL_REGIONS: [u64; 9] = [0, 1, 3, 4, 5, 6, 7, 8, 701];
 const TOPOLOGY_CHANGE_COUNT: u64 = 7;
@@ -211,7 +212,6 @@ fn change_directory(workspace: &Workspace) {
         "token create replaced --scope read",
         "token revoke replaced",
         "token create replaced --scope command",
-        "token create zinc-flux --scope read",
     ] {
         workspace.run_command(arguments);
     }
@@ -304,8 +304,8 @@ fn check_world(cluster: &mut Cluster, responses: &Responses) {
     cluster.check_export();
 }
 
-fn extract_fixtures() -> impl Iterator<Item = (usize, Workspace, Responses)> {
-    super::extract_fixtures(&FIXTURE_NAMES).map(|(node_count, workspace)| {
+fn extract_fixtures(names: &[&str]) -> impl Iterator<Item = (usize, Workspace, Responses)> {
+    super::extract_fixtures(names).map(|(node_count, workspace)| {
         let bytes = fs::read(workspace.get_path(RESPONSES_FILE_NAME)).unwrap();
         (
             node_count,
@@ -318,24 +318,27 @@ fn extract_fixtures() -> impl Iterator<Item = (usize, Workspace, Responses)> {
 #[test]
 fn data_directories_replay_to_the_recorded_responses() {
     let _lock = lock_peer_ports();
-    for (node_count, workspace, responses) in extract_fixtures() {
-        let mut cluster = start_nodes(workspace, node_count);
-        let api = cluster.connect_api();
-        (0..node_count).for_each(|node| api.wait_until_ready(node));
-        check_reads(&api, &responses.directory_reads);
-        check_world(&mut cluster, &responses);
-        // The log does not show whether format 2 restored this world below its regions' steps.
-        let topology = api.get_resource("/v1/topology").1;
-        assert!(
-            topology["version"].as_u64() > Some(1_000_000_000),
-            "{topology}"
-        );
+    for name in FIXTURE_NAMES {
+        for (node_count, workspace, responses) in extract_fixtures(&[name]) {
+            let mut cluster = start_nodes(workspace, node_count);
+            let api = cluster.connect_api();
+            (0..node_count).for_each(|node| api.wait_until_ready(node));
+            check_reads(&api, &responses.directory_reads);
+            check_world(&mut cluster, &responses);
+            // The log does not show whether format 2 restored this world below its regions' steps.
+            let topology = api.get_resource("/v1/topology").1;
+            assert_eq!(
+                topology["version"].as_u64() > Some(1_000_000_000),
+                name == "format-2-history",
+                "{topology}"
+            );
+        }
     }
 }
 
 #[test]
 fn backups_restore_to_the_recorded_responses() {
-    for (node_count, workspace, responses) in extract_fixtures() {
+    for (node_count, workspace, responses) in extract_fixtures(&FIXTURE_NAMES) {
         let mut cluster = restore_backup(workspace, node_count);
         let (_, topology) = cluster.connect_api().get_resource("/v1/topology");
         let (_, expected_topology) = &responses.directory_reads["/v1/topology"];
@@ -367,6 +370,7 @@ fn write_fixtures() {
             cluster,
             FIXTURE_NAMES.last().unwrap(),
             node_count,
+            Signal::KILL,
             &[RESPONSES_FILE_NAME],
         );
     }
