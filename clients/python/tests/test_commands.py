@@ -23,11 +23,15 @@ from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 
 OPERATIONS = [zf.RequireAccount(42)]
 TIMEOUT_S = 60
+RETRY_AFTER_MS = 20
 
 
 def create_result(status: int) -> dict[str, object]:
     if status == 200:
         return {"applied": {"tick": 1, "outputs": []}}
+    if status == 429:
+        problem = {"status": status, "code": "not_admitted", "detail": "test"}
+        return {"problem": problem | {"retry_after_ms": RETRY_AFTER_MS}}
     code = "region_removed" if status in {404, 410} else "test"
     return {"problem": {"status": status, "code": code, "detail": "test"}}
 
@@ -372,3 +376,77 @@ def test_a_callback_that_exits_stops_no_other_command() -> None:
         has_callback.set()
         assert [future.result(TIMEOUT_S).tick for future in futures] == [1, 1]
         assert client.submit_command(0, OPERATIONS).result(TIMEOUT_S).tick == 1
+
+
+@pytest.mark.parametrize(
+    ("first_status", "expected_type"), [(429, zf.OverloadedError), (503, zf.OutcomeUnknownError)]
+)
+def test_a_refusal_never_hides_an_earlier_attempt(first_status: int, expected_type: type) -> None:
+    statuses = [first_status]
+    with (
+        start_mock_node(lambda _: statuses.pop() if statuses else 429) as url,
+        zf.Client(url, "token", retry_timeout_s=0.3) as client,
+    ):
+        assert type(client.submit_command(0, OPERATIONS).exception(TIMEOUT_S)) is expected_type
+
+
+def test_an_overloaded_region_gets_few_retries_and_then_all_its_commands(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    command_count, retry_count = 500, 200
+    monkeypatch.setattr("zinc_flux._worker.MAX_PENDING_COUNT", command_count)
+    monkeypatch.setattr("zinc_flux._dispatcher.MAX_OVERLOAD_WAIT_S", TIMEOUT_S)
+    other_key, is_overloaded = zf.generate_command_key(), True
+    refused_keys, retries = set(), threading.Semaphore(0)
+
+    def get_status(key: str) -> int:
+        if not is_overloaded or UUID(key) == other_key:
+            return 200
+        if key in refused_keys:
+            retries.release()
+        refused_keys.add(key)
+        return 429
+
+    with start_mock_node(get_status) as url, zf.Client(url, "token") as client:
+        start_time = time.monotonic()
+        futures = [client.submit_command(0, OPERATIONS) for _ in range(command_count)]
+        assert all(retries.acquire(timeout=TIMEOUT_S) for _ in range(retry_count))
+        # The budget grows with time, so it holds at any speed.
+        assert retry_count <= 16 * (time.monotonic() - start_time) * 1000 / RETRY_AFTER_MS
+        assert client.execute_command(1, OPERATIONS, key=other_key).tick == 1
+        assert not any(future.done() for future in futures)
+        is_overloaded = False
+        assert {future.result(TIMEOUT_S).tick for future in futures} == {1}
+
+
+def test_an_overloaded_region_sheds_commands_before_the_retry_timeout(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._dispatcher.MAX_OVERLOAD_WAIT_S", 0.1)
+    with (
+        start_mock_node(lambda _: 429) as url,
+        zf.Client(url, "token", retry_timeout_s=10 * TIMEOUT_S) as client,
+    ):
+        error = client.submit_command(0, OPERATIONS).exception(TIMEOUT_S)
+    assert type(error) is zf.OverloadedError
+
+
+def test_coroutines_cannot_queue_without_limit_for_an_overloaded_region(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._dispatcher.MAX_OVERLOAD_WAIT_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr("zinc_flux._dispatcher.MAX_OVERLOAD_QUEUE_LENGTH", 4)
+
+    async def submit_until_shed(client: zf.Client) -> None:
+        async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(client.execute_command_async(0, OPERATIONS))
+                await asyncio.sleep(0.005)
+
+    with (
+        start_mock_node(lambda _: 429) as url,
+        zf.Client(url, "token", retry_timeout_s=10 * TIMEOUT_S) as client,
+        pytest.raises(ExceptionGroup) as errors,
+    ):
+        asyncio.run(submit_until_shed(client))
+    assert errors.group_contains(zf.OverloadedError, match="was not sent")

@@ -1,7 +1,8 @@
 """Sends each command to the leader of its region, and to other nodes if that is silent or fails.
 
 Invariant: every attempt of a command has the same key, an earlier attempt stays open, and the first
-final result counts. A region that answers gets no duplicates, however slow it is.
+final result counts. A region that answers gets no duplicates, however slow it is. The work of a
+step does not grow with the number of pending commands.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import contextlib
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -20,6 +22,7 @@ from pydantic import BaseModel
 from ._connection import MAX_SILENCE_S, MIN_SILENCE_S, Connection, LeaderHint, Outcome
 from ._transport import (
     ATTEMPT_ERRORS,
+    NOT_ADMITTED,
     FailedAttempts,
     Settings,
     build_error,
@@ -27,7 +30,8 @@ from ._transport import (
     parse_response,
     validate_url,
 )
-from .errors import OutcomeUnknownError, ZincFluxError
+from ._window import Window
+from .errors import ApiError, ClientClosedError, OutcomeUnknownError, OverloadedError, ZincFluxError
 from .models import CommandResult, Problem
 
 # A region counts as silent after this multiple of its latest reply time.
@@ -37,6 +41,16 @@ _FAILURES_PER_DOUBLING = 3
 # Until a silent region answers, each further node gets only this many of its earlier commands, so
 # that a pause of a busy leader does not double its load.
 _MAX_PROBE_COUNT = 64
+_MAX_SCAN_LENGTH = 4096
+# The delay after a refusal that states none.
+_DEFAULT_REFUSAL_DELAY_S = 0.025
+# A region counts as overloaded for this time after a `not_admitted`.
+_OVERLOAD_DURATION_S = 1
+# Its commands are then shed after this time, unless an attempt may have run. A key that is first
+# admitted after 10 s can get 410, which leaves the outcome unknown.
+MAX_OVERLOAD_WAIT_S = 5
+# Further ones are shed at once. Only callers that cannot block, such as coroutines, get this far.
+MAX_OVERLOAD_QUEUE_LENGTH = 16_384
 _BUSY_CHECK_INTERVAL_S = 0.02
 _IDLE_CHECK_INTERVAL_S = 2
 _ROUTE_REFRESH_INTERVAL_S = 2
@@ -59,6 +73,7 @@ class Submission:
     line: bytes
     get_count: int
     future: AnyFuture
+    start_time: float = 0
     retry_deadline: float = 0
     send_time: float = 0
     # The nodes at which an attempt is open.
@@ -70,6 +85,18 @@ class Submission:
         self.failures.record_error(url, error)
         return self.failures
 
+    def is_expired(self, now: float, *, is_region_overloaded: bool) -> bool:
+        """Returns whether the command must leave its region's queue unsent."""
+        return now >= self.retry_deadline or (
+            is_region_overloaded
+            and now >= self.start_time + MAX_OVERLOAD_WAIT_S
+            and not (self.failures and self.failures.may_have_executed)
+        )
+
+    def build_failure(self) -> ZincFluxError:
+        detail = f"the command was not sent, because region {self.region} is behind"
+        return self.failures.error if self.failures else OverloadedError(detail)
+
 
 @dataclass(slots=True)
 class _Region:
@@ -77,15 +104,25 @@ class _Region:
     target: Connection[Submission]
     # The commands with an open attempt, as an ordered set.
     commands: dict[Submission, None] = field(default_factory=dict)
+    window: Window = field(default_factory=Window)
+    # Commands that wait for a slot. Those that have had an attempt go first.
+    retry_queue: deque[Submission] = field(default_factory=deque)
+    new_queue: deque[Submission] = field(default_factory=deque)
+    overload_end_time: float = -math.inf
     # Since when the region has owed a result without giving one.
     silence_start: float = math.inf
     reply_duration_s: float = 0
     # The number of changes of `target` since the last result.
     failure_count: int = 0
-    # Whether some commands may have no attempt at `target`.
-    has_stragglers: bool = False
+    # The commands that may have no attempt at `target`.
+    stragglers: deque[Submission] = field(default_factory=deque)
+    # The time of the latest result from a node other than `target`.
+    indirect_result_time: float = -math.inf
     # The number of commands repeated since the last failure.
     probe_count: int = 0
+
+    def is_idle(self) -> bool:
+        return not (self.commands or self.retry_queue or self.new_queue)
 
     def is_silent(self, now: float) -> bool:
         factor = 1 << min(self.failure_count // _FAILURES_PER_DOUBLING, 8)
@@ -107,6 +144,8 @@ class Dispatcher:
         self._complete = complete
         self._connections: dict[str, Connection[Submission]] = {}
         self._regions: dict[int, _Region] = {}
+        # The regions that have had commands since the last check.
+        self._busy_regions: dict[int, _Region] = {}
         self._default_url = random.choice(settings.urls)
         self._replica_urls: dict[int, list[str]] = {}
         self._route_task: asyncio.Task[None] | None = None
@@ -117,26 +156,63 @@ class Dispatcher:
     def submit_commands(self, commands: list[Submission]) -> None:
         now = time.monotonic()
         for command in commands:
+            command.start_time = now
             command.retry_deadline = now + self._settings.retry_timeout_s
-            self._send_command(now, command)
+            region = self._regions.get(command.region) or self._add_region(command.region)
+            if region.window.has_free_slot() and not region.new_queue:
+                self._start_command(now, region, command)
+            elif (
+                now < region.overload_end_time
+                and len(region.new_queue) >= MAX_OVERLOAD_QUEUE_LENGTH
+            ):
+                self._complete(command, command.build_failure())
+            else:
+                region.new_queue.append(command)
+                self._mark_busy(region)
 
     def fail_commands(self) -> None:
         """Ends every command, because the client is closing."""
-        open_commands = [each for region in self._regions.values() for each in region.commands]
+        regions = list(self._regions.values())
         self._regions.clear()
-        for command in [*self._retry_timers, *open_commands]:
+        self._busy_regions.clear()
+        started_commands = list(self._retry_timers)
+        for region in regions:
+            started_commands += [*region.commands, *region.retry_queue]
+            for command in region.new_queue:
+                self._complete(command, ClientClosedError())
+        for command in started_commands:
             command.urls = ()
             self._complete(command, OutcomeUnknownError(UUID(command.key)))
         for timer in filter(None, [self._check_timer, *self._retry_timers.values()]):
             timer.cancel()
 
-    def _send_command(self, now: float, command: Submission) -> None:
-        region = self._regions.get(command.region) or self._add_region(command.region)
+    def _mark_busy(self, region: _Region) -> None:
+        self._busy_regions[region.id] = region
+        if not self._is_busy:
+            self._schedule_check(is_busy=True)
+
+    def _send_queued_commands(self, now: float, region: _Region) -> None:
+        """Fills the window from the queues, and fails the expired commands at their heads."""
+        is_overloaded = now < region.overload_end_time
+        for queue in (region.retry_queue, region.new_queue):
+            while queue:
+                if queue[0].is_expired(now, is_region_overloaded=is_overloaded):
+                    command = queue.popleft()
+                    self._complete(command, command.build_failure())
+                elif region.window.has_free_slot():
+                    self._start_command(now, region, queue.popleft())
+                else:
+                    break
+
+    def _start_command(self, now: float, region: _Region, command: Submission) -> None:
         if not region.commands:
             region.silence_start = min(region.silence_start, now)
-            if not self._is_busy:
-                self._schedule_check(is_busy=True)
+            self._mark_busy(region)
+        region.window.occupied_count += 1
         region.commands[command] = None
+        self._send_attempt(now, region, command)
+
+    def _send_attempt(self, now: float, region: _Region, command: Submission) -> None:
         command.send_time = now
         command.urls += (region.target.url,)
         region.target.send_command(now, command)
@@ -168,7 +244,13 @@ class Dispatcher:
                 region.silence_start = now if region.commands else math.inf
                 region.failure_count = 0
                 region.reply_duration_s, command.urls = now - command.send_time, ()
+                region.window.occupied_count -= 1
+                region.window.record_result(now, region.reply_duration_s)
+                if region.stragglers and url != region.target.url:
+                    region.indirect_result_time = now
                 self._complete(command, result)
+            if region.new_queue or region.retry_queue:
+                self._send_queued_commands(now, region)
 
     def _handle_failure(
         self, now: float, region: _Region, command: Submission, url: str, outcome: Outcome
@@ -180,28 +262,47 @@ class Dispatcher:
         if not failures.is_retryable:
             return failures.error
         command.urls = tuple(other for other in command.urls if other != url)
+        problem = error.problem if isinstance(error, ApiError) else None
+        is_refused = problem is not None and problem.status == httpx.codes.TOO_MANY_REQUESTS
         # An overloaded leader is still the best node. If it is cut off, the silence shows that.
-        is_overloaded = isinstance(outcome, Problem) and outcome.code in (
-            "overloaded",
-            "rate_limited",
-        )
-        if region.target.url == url and (not is_overloaded or region.is_silent(now)):
+        is_overloaded = problem is not None and problem.code == "overloaded"
+        has_node_failed = not is_refused and (not is_overloaded or region.is_silent(now))
+        if region.target.url == url and has_node_failed:
             self._change_target(now, region)
-        if not command.urls:
-            del region.commands[command]
-            backoff_s = failures.draw_backoff_s(command.retry_deadline - now)
-            self._retry_timers[command] = asyncio.get_running_loop().call_later(
-                backoff_s, self._retry_command, command, failures.error
-            )
+        if command.urls and not is_refused:
+            return None
+        command.urls = ()
+        del region.commands[command]
+        if is_refused and not region.commands:
+            region.silence_start = math.inf
+        self._schedule_retry(now, region, command, problem if is_refused or is_overloaded else None)
         return None
 
-    def _retry_command(self, command: Submission, error: ZincFluxError) -> None:
-        del self._retry_timers[command]
-        now = time.monotonic()
-        if now >= command.retry_deadline:
-            self._complete(command, error)
+    def _schedule_retry(
+        self, now: float, region: _Region, command: Submission, refusal: Problem | None
+    ) -> None:
+        """`refusal` is the latest attempt's problem, if load has caused it."""
+        assert command.failures
+        remaining_s = command.retry_deadline - now
+        if refusal:
+            region.window.record_refusal(now)
+            if refusal.code == NOT_ADMITTED:
+                region.overload_end_time = now + _OVERLOAD_DURATION_S
+            min_delay_s = (refusal.retry_after_ms or 0) / 1000 or _DEFAULT_REFUSAL_DELAY_S
+            delay_s = min(min_delay_s * random.uniform(1, 2), remaining_s)
         else:
-            self._send_command(now, command)
+            region.window.occupied_count -= 1
+            delay_s = command.failures.draw_backoff_s(remaining_s)
+        self._retry_timers[command] = asyncio.get_running_loop().call_later(
+            delay_s, self._retry_command, region, command, 1 if refusal else 0
+        )
+
+    def _retry_command(self, region: _Region, command: Submission, slot_count: int) -> None:
+        del self._retry_timers[command]
+        region.window.occupied_count -= slot_count
+        region.retry_queue.append(command)
+        self._mark_busy(region)
+        self._send_queued_commands(time.monotonic(), region)
 
     def follow_hint(self, url: str, hint: LeaderHint) -> None:
         region = self._regions.get(hint.region)
@@ -211,8 +312,8 @@ class Dispatcher:
                 # This also probes a node that has failed.
                 leader.connect(time.monotonic())
                 target = self._connections[url] if leader.is_suspected else leader
-                region.has_stragglers |= target is not region.target
-                region.target = target
+                if target is not region.target:
+                    region.target, region.stragglers = target, deque(region.commands)
 
     def _change_target(self, now: float, region: _Region) -> None:
         """Tries the replicas in turn, because they learn of a new leader first, then any node."""
@@ -228,7 +329,8 @@ class Dispatcher:
             region.failure_count += 1
             if not region.target.is_suspected:
                 break
-        region.silence_start, region.has_stragglers, region.probe_count = now, True, 0
+        region.silence_start, region.probe_count = now, 0
+        region.stragglers = deque(region.commands)
         self._refresh_routes()
 
     def _schedule_check(self, *, is_busy: bool) -> None:
@@ -245,29 +347,33 @@ class Dispatcher:
         now = time.monotonic()
         for connection in list(self._connections.values()):
             connection.check_silence(due_time)
-        busy_regions = [region for region in self._regions.values() if region.commands]
-        for region in busy_regions:
-            if region.is_silent(due_time):
+        for region in list(self._busy_regions.values()):
+            if region.commands and region.is_silent(due_time):
                 self._change_target(now, region)
-            if region.has_stragglers:
-                self._repeat_stragglers(now, region)
-        if busy_regions or any(each.is_open() for each in self._connections.values()):
-            self._schedule_check(is_busy=bool(busy_regions))
+            self._repeat_stragglers(now, region)
+            self._send_queued_commands(now, region)
+            if region.is_idle():
+                del self._busy_regions[region.id]
+        if self._busy_regions or any(each.is_open() for each in self._connections.values()):
+            self._schedule_check(is_busy=bool(self._busy_regions))
         else:
             self._is_busy = False
 
     def _repeat_stragglers(self, now: float, region: _Region) -> None:
-        region.has_stragglers = False
-        for command in region.commands:
-            if region.target.url in command.urls or now >= command.retry_deadline:
-                continue
-            is_recent = now - command.send_time < MIN_SILENCE_S
-            if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:
-                region.has_stragglers = True
-            else:
+        """Sends earlier commands to the target, unless their nodes may still answer."""
+        if not region.failure_count and now - region.indirect_result_time < MIN_SILENCE_S:
+            return
+        for _ in range(min(len(region.stragglers), _MAX_SCAN_LENGTH)):
+            command = region.stragglers[0]
+            urls = command.urls
+            if urls and region.target.url not in urls and now < command.retry_deadline:
+                is_recent = now - command.send_time < MIN_SILENCE_S
+                if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:
+                    return
                 region.probe_count += 1
-                command.record_error(command.urls[-1], TimeoutError("the node is silent"))
-                self._send_command(now, command)
+                command.record_error(urls[-1], TimeoutError("the node is silent"))
+                self._send_attempt(now, region, command)
+            region.stragglers.popleft()
 
     def _refresh_routes(self) -> None:
         if self._settings.routes_to_leaders and (not self._route_task or self._route_task.done()):

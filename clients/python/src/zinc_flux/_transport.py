@@ -23,6 +23,7 @@ from .errors import (
     ApiError,
     ClientClosedError,
     OutcomeUnknownError,
+    OverloadedError,
     RefusedError,
     UnavailableError,
     ZincFluxError,
@@ -30,6 +31,7 @@ from .errors import (
 from .models import Problem
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+NOT_ADMITTED = "not_admitted"
 ATTEMPT_ERRORS = (ApiError, httpx.RequestError, ValidationError)
 # Longer than the server's timeout for an ordinary request.
 ATTEMPT_TIMEOUT_S = 7
@@ -68,20 +70,22 @@ class FailedAttempts:
     def __init__(self, key: UUID | None, is_final: Callable[[Problem], bool]) -> None:
         self._is_final = is_final
         self._key = key
-        self._may_have_executed = False
+        self.may_have_executed = False
         self._backoff_s = INITIAL_BACKOFF_S
 
     def record_error(self, url: str, cause: Exception) -> None:
         """Updates `error` and `is_retryable`."""
         status = cause.problem.status if isinstance(cause, ApiError) else 503
         self.is_retryable = status in RETRYABLE_STATUSES
-        self._may_have_executed |= status == 410 or status >= 500
+        self.may_have_executed |= status == 410 or status >= 500
         is_final = isinstance(cause, ApiError) and self._is_final(cause.problem)
-        if self._key and self._may_have_executed and not is_final:
+        if self._key and self.may_have_executed and not is_final:
             self.error = OutcomeUnknownError(self._key)
         elif isinstance(cause, ApiError) and status not in RETRYABLE_STATUSES:
             self.error = cause
             return
+        elif isinstance(cause, ApiError) and cause.problem.code == NOT_ADMITTED:
+            self.error = OverloadedError(f"{url}: {cause}")
         else:
             self.error = UnavailableError(f"{url}: {cause}")
         self.error.__cause__ = cause

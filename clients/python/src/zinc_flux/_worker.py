@@ -9,7 +9,7 @@ import contextlib
 import logging
 import random
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import Future
 from uuid import UUID
@@ -27,6 +27,8 @@ from .operations import Operation
 
 # A thread that submits more waits, which bounds memory and keeps keys from growing old unsent.
 MAX_PENDING_COUNT = 16_384
+# Beyond it, a region may still hold that limit divided by this, up to twice the limit in total.
+_RESERVE_DIVISOR = 64
 
 _Completion = tuple[AnyFuture, CommandResult | ZincFluxError]
 
@@ -49,10 +51,12 @@ class Worker:
         self._has_capacity = threading.Condition(self._lock)
         self._submissions: list[Submission] = []
         self._pending_count = 0
+        self._pending_counts_by_region = Counter[int]()
         self._is_stopping = False
         # `os.urandom` releases the GIL, so the thread would wake for every command.
         self._key_generator = random.Random()
         self._completions: list[_Completion] = []
+        self._completed_regions: list[int] = []
         self._thread = threading.Thread(target=self._run_thread, name="zinc-flux", daemon=True)
         self._thread.start()
 
@@ -82,7 +86,7 @@ class Worker:
     def _enqueue_command(self, command: Submission) -> None:
         may_block = isinstance(command.future, Future)
         with self._lock:
-            while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
+            while may_block and self._is_full(command.region) and not self.is_current():
                 self._has_capacity.wait()
             if self._is_stopping:
                 raise ClientClosedError
@@ -90,7 +94,14 @@ class Worker:
             if not self._submissions:
                 self._loop.call_soon_threadsafe(self._take_submissions)
             self._pending_count += 1
+            self._pending_counts_by_region[command.region] += 1
             self._submissions.append(command)
+
+    def _is_full(self, region: int) -> bool:
+        return self._pending_count >= MAX_PENDING_COUNT and (
+            self._pending_counts_by_region[region] >= MAX_PENDING_COUNT // _RESERVE_DIVISOR
+            or self._pending_count >= 2 * MAX_PENDING_COUNT
+        )
 
     def is_current(self) -> bool:
         """Returns whether the caller runs on the worker's thread, as a future's callback does."""
@@ -131,11 +142,14 @@ class Worker:
         if not self._completions:
             self._loop.call_soon(self._deliver_results)
         self._completions.append((command.future, result))
+        self._completed_regions.append(command.region)
 
     def _deliver_results(self) -> None:
         completions, self._completions = self._completions, []
+        completed_counts, self._completed_regions = Counter(self._completed_regions), []
         with self._lock:
             self._pending_count -= len(completions)
+            self._pending_counts_by_region.subtract(completed_counts)
             self._has_capacity.notify_all()
         by_loop: dict[asyncio.AbstractEventLoop | None, list[_Completion]] = defaultdict(list)
         for completion in completions:

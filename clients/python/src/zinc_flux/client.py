@@ -125,7 +125,8 @@ class Client:
     ) -> Future[CommandResult]:
         """Starts `execute_command` and returns its future, which cannot be cancelled.
 
-        Unanswered commands have no defined order. The call blocks while there are 16,384 of them.
+        Unanswered commands have no defined order. The call blocks while there are 16,384 of them,
+        unless `region` has fewer than 256.
         """
         future: Future[CommandResult] = create_future()
         self._get_worker().submit_command(region, key, tuple(operations), future)

@@ -28,6 +28,10 @@ class UnavailableError(ZincFluxError):
     """No node gave a final answer within `retry_timeout_s`."""
 
 
+class OverloadedError(UnavailableError):
+    """The request was shed, because its region has more work than it can do. It had no effect."""
+
+
 class OutcomeUnknownError(ZincFluxError):
     """The command or topology change may have taken effect. Only a retry with `key` is safe."""
 

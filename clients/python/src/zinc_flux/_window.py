@@ -1,0 +1,37 @@
+"""Limits the commands that one region has in flight, and thereby the retries of refused ones.
+
+Invariant: each refusal shrinks the window by one command, and while refusals recur, it takes 16
+results to regain it. That ratio is the retry budget. A refused command keeps its slot during its
+retry delay, so a region that refuses everything gets 16 attempts per delay, however many wait.
+"""
+
+from dataclasses import dataclass
+
+_MAX_LENGTH = 1 << 15
+_MIN_LENGTH = 16
+_RESULTS_PER_INCREMENT = 16
+# After this time without a refusal, and two reply times, the window doubles per round trip.
+_MIN_RECOVERY_DELAY_S = 0.1
+
+
+@dataclass(slots=True)
+class Window:
+    length: float = _MAX_LENGTH
+    occupied_count: int = 0
+    # It is `None` while the window has its greatest length.
+    refusal_time: float | None = None
+
+    def has_free_slot(self) -> bool:
+        return self.occupied_count + 1 <= self.length
+
+    def record_refusal(self, now: float) -> None:
+        """Records the refusal of a command that occupies a slot."""
+        self.length = max(min(self.length, self.occupied_count) - 1, _MIN_LENGTH)
+        self.refusal_time = now
+
+    def record_result(self, now: float, reply_duration_s: float) -> None:
+        if self.refusal_time is not None:
+            has_recovered = now >= self.refusal_time + _MIN_RECOVERY_DELAY_S + 2 * reply_duration_s
+            self.length += 1 if has_recovered else 1 / _RESULTS_PER_INCREMENT
+            if self.length >= _MAX_LENGTH:
+                self.length, self.refusal_time = _MAX_LENGTH, None
