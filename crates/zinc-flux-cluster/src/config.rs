@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
+use crate::admission::AdmissionConfig;
+
 /// One reading of a node's two clocks. Neither is scaled by [`CoreConfig::clock_rate`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -58,6 +60,8 @@ pub struct CoreConfig {
     /// The size from which snapshots are left to [`poll_snapshot_job`](crate::NodeCore::poll_snapshot_job).
     /// By default none is, which suits a driver with one thread.
     pub min_snapshot_job_bytes: usize,
+    /// The limits on waiting commands, and on the work per call.
+    pub admission: AdmissionConfig,
 }
 
 impl CoreConfig {
@@ -78,6 +82,7 @@ impl CoreConfig {
             requires_region_ready: false,
             open_tick_timeout: Duration::from_secs(5),
             min_snapshot_job_bytes: usize::MAX,
+            admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }
     }

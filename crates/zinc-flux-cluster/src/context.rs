@@ -9,6 +9,7 @@ use zinc_flux_replication::{
     GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication, split_packet,
 };
 
+use crate::admission::{CreditTable, SliceScheduler};
 use crate::clocks::PeerClocks;
 use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, Now};
@@ -63,6 +64,9 @@ pub(crate) struct Context {
     pub(crate) now: Now,
     pub(crate) peer_clocks: PeerClocks,
     pub(crate) command_traffic: CommandTraffic,
+    /// The commands in the queues of this node's leaders.
+    pub(crate) queue_credits: CreditTable,
+    pub(crate) slices: SliceScheduler,
     pub(crate) random: fastrand::Rng,
     pub(crate) replication: Replication,
     pub(crate) relay: Relay,

@@ -4,6 +4,7 @@
 //! plane. Time, randomness, disk and network are inputs, so the same code runs in a real process
 //! and in the deterministic simulator.
 
+mod admission;
 mod backoff;
 mod clocks;
 mod command_traffic;
@@ -24,6 +25,7 @@ mod request;
 mod route;
 mod seal_records;
 
+pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost};
 pub use config::{CoreConfig, Now, Tuning};
 pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;
@@ -31,7 +33,7 @@ pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
 pub use message::{
-    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink,
+    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, CommandOverload, DegradedLink,
     DuplicateAccount, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
     MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, ReconciliationReport, RegionRequest,
     RegionResponse, RegionStatus, Request, RequestError, RequestId, RequestResult, Response,

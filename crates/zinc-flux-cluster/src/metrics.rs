@@ -2,6 +2,8 @@
 
 use zinc_flux_replication::ReplicationCounters;
 
+use crate::DurationHistogram;
+
 /// A node's totals since its start, and its current size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CoreMetrics {
@@ -15,6 +17,10 @@ pub struct CoreMetrics {
     pub committed_command_count: u64,
     /// Requests that this node refused because a queue was full.
     pub overloaded_request_count: u64,
+    /// Commands that were submitted to this node and refused for lack of credit.
+    pub not_admitted_command_count: u64,
+    /// How long commands waited at this node's leaders before their execution.
+    pub queueing_delays: DurationHistogram,
     /// Frames sent, to regions on this node too.
     pub sent_frame_count: u64,
     /// The subset of `sent_frame_count` that followed an overdue answer.

@@ -90,6 +90,7 @@ impl From<RequestError> for Failure {
         let status = match error {
             RequestError::Timeout
             | RequestError::Overloaded
+            | RequestError::NotAdmitted { .. }
             | RequestError::NotLeader
             | RequestError::Control(ControlError::Unavailable(_)) => ZfStatus::Unavailable,
             RequestError::UnknownRegion(_) | RequestError::Invalid(_) => ZfStatus::InvalidArgument,

@@ -1,5 +1,7 @@
 //! Why a request fails.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::TopologyError;
 use zinc_flux_ledger::{CommandKey, RegionId};
@@ -43,6 +45,15 @@ pub enum RequestError {
     /// The control plane refused or failed.
     #[error(transparent)]
     Control(#[from] ControlError),
+    /// The caller's earlier commands to the region wait too long. This request was not executed and
+    /// never will be. It says nothing about earlier requests with the same keys.
+    #[error("region {region} is overloaded by this caller's commands, and did not execute this attempt; retry after {} ms", retry_after.as_millis())]
+    NotAdmitted {
+        /// The region that was asked.
+        region: RegionId,
+        /// The time to wait before the next attempt.
+        retry_after: Duration,
+    },
 }
 
 impl RequestError {
@@ -50,7 +61,10 @@ impl RequestError {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Timeout | Self::Overloaded | Self::Control(ControlError::Unavailable(_))
+            Self::Timeout
+                | Self::Overloaded
+                | Self::NotAdmitted { .. }
+                | Self::Control(ControlError::Unavailable(_))
         )
     }
 

@@ -10,17 +10,17 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::{CutReport, LostTotal};
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
-    CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
-    HistoryReceipts, KnownAccount, LostOffer, MergePayload, Occupancy, Operation,
-    QuantityDefinition, QuantityId, RegionId, RegionPhase, Removal, StateEntry, TickRate,
-    TopologyStep,
+    AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandError, CommandKey,
+    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
+    HistoryReceipts, KnownAccount, LostOffer, MergePayload, Occupancy, QuantityDefinition,
+    QuantityId, RegionId, RegionPhase, Removal, StateEntry, TickRate, TopologyStep,
 };
 use zinc_flux_replication::LogId;
 
 use super::reconcile::{LinkVersion, ReconcileReply, ReconcileStep, ReconciliationReport};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
+use crate::admission::{REQUEST_COST, estimate_command_cost};
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -194,23 +194,6 @@ impl From<RegionPeerRequest> for AnyRegionRequest {
     }
 }
 
-fn estimate_assets(assets: &AssetSelection) -> usize {
-    const MAX_ELEMENT_BYTES: usize = 192;
-    (assets.amounts.len() + assets.entries.len()) * MAX_ELEMENT_BYTES
-}
-
-fn estimate_size(command: &Command) -> usize {
-    let value_sizes = command.operations.iter().map(|operation| match operation {
-        Operation::Put { value, .. } => value.len(),
-        Operation::Transfer { assets, .. } => estimate_assets(assets),
-        Operation::Offer { terms, .. } => {
-            estimate_assets(&terms.give) + estimate_assets(&terms.take)
-        }
-        _ => 0,
-    });
-    size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
-}
-
 impl AnyRegionRequest {
     /// Returns the epoch of the cut that the request takes or reads.
     pub(crate) fn get_cut_epoch(&self) -> Option<u64> {
@@ -244,15 +227,24 @@ impl AnyRegionRequest {
         }
     }
 
-    /// Returns roughly the memory that the request's commands occupy; 0 if it has none.
-    pub(crate) fn estimate_command_bytes(&self) -> usize {
+    pub(crate) fn get_commands(&self) -> &[Command] {
         match self {
             Self::Peer(
                 RegionPeerRequest::ExecuteCommands(commands)
                 | RegionPeerRequest::ReplayCommands(_, commands),
-            ) => commands.iter().map(estimate_size).sum(),
-            _ => 0,
+            ) => commands,
+            _ => &[],
         }
+    }
+
+    /// Returns the [cost](estimate_command_cost) of the request with its commands.
+    pub(crate) fn estimate_cost(&self) -> usize {
+        REQUEST_COST
+            + self
+                .get_commands()
+                .iter()
+                .map(estimate_command_cost)
+                .sum::<usize>()
     }
 }
 

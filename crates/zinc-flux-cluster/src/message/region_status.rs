@@ -55,6 +55,17 @@ pub struct RegionStatus {
     pub undeliverable_accounts: Vec<AccountId>,
     /// Some regions that refuse this one's deliveries or do not answer.
     pub blocked_receivers: Vec<RegionId>,
+    /// Present while commands arrive faster than the leader executes them.
+    pub command_overload: Option<Box<CommandOverload>>,
+}
+
+/// The commands that have waited at a region's leader during the last second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandOverload {
+    /// Their mean time from arrival to execution.
+    pub queueing_delay: Duration,
+    /// The callers that caused the most work, in descending order, each with its commands per second.
+    pub heaviest_callers: Vec<(String, u32)>,
 }
 
 impl RegionStatus {

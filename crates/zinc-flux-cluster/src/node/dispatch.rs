@@ -16,6 +16,7 @@ use crate::request::{InboundRequest, Requester};
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
         let context = &mut self.context;
+        context.slices.begin_call(context.now.monotonic);
         context
             .relay
             .run_timers(context.replication.get_outbox_mut(), context.now.monotonic);
@@ -39,7 +40,10 @@ impl NodeCore {
             has_progress |= self.dispatch_requests()?;
             has_progress |= self.account_locator.send_requests(&mut self.context);
             has_progress |= self.regions.advance_dirty_replicas(&mut self.context)?;
-            if !has_progress && !self.context.replication.has_pending_work() {
+            if !has_progress
+                && !self.context.replication.has_pending_work()
+                && !self.regions.begin_next_turn(&mut self.context)?
+            {
                 return Ok(());
             }
         }

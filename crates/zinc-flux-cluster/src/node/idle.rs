@@ -16,6 +16,8 @@ impl NodeCore {
     pub fn process_idle_work(&mut self, mut get_time: impl FnMut() -> Now) -> bool {
         if self.fatal_error.is_some()
             || !self.is_between_frames()
+            || self.context.slices.has_backlog()
+            || self.context.slices.get_budget() == 0
             || self.regions.is_tick_in_progress()
         {
             return false;
@@ -35,7 +37,7 @@ impl NodeCore {
                 break;
             }
             has_progress = true;
-            if let Err(error) = self.regions.apply_backlog(&mut self.context, region) {
+            if let Err(error) = self.regions.apply_backlog_part(&mut self.context, region) {
                 self.fatal_error = Some(error);
                 break;
             }

@@ -18,6 +18,7 @@ use zinc_flux_replication::{
 };
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
+use crate::admission::{CreditTable, SharedCredits, SliceScheduler};
 use crate::config::{CoreConfig, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
@@ -68,7 +69,9 @@ impl NodeCore {
         };
         let mut context = Context {
             replication: Replication::new(replication_config, wal, recovered, now.monotonic)?,
-            outbound_requests: OutboundRequests::new(&mut random),
+            outbound_requests: OutboundRequests::new(&mut random, &config.admission),
+            queue_credits: CreditTable::for_leaders(&config.admission),
+            slices: SliceScheduler::new(&config.admission),
             relay: Relay::new(
                 config.node_id,
                 config.tuning.max_full_mesh_node_count,
@@ -202,7 +205,8 @@ impl NodeCore {
             .handle_batch_synced(now.monotonic, batch);
     }
 
-    /// Runs the timers that are due, and turns every input since the last call into outputs.
+    /// Runs the timers that are due, and turns every input since the last call into outputs. Of a
+    /// backlog of commands it does one slice.
     pub fn process(&mut self, now: Now) {
         self.context.set_time(now);
         if self.fatal_error.is_none() {
@@ -216,6 +220,7 @@ impl NodeCore {
             Some(self.context.replication.get_next_timeout()),
             self.context.outbound_requests.get_next_timeout(),
             self.context.relay.get_next_timeout(),
+            self.context.slices.get_next_timeout(),
             self.regions.get_next_timeout(),
             self.regions.frame_clock.get_next_timeout(),
             self.control.get_next_timeout(),
@@ -287,12 +292,24 @@ impl NodeCore {
         self.fatal_error.as_ref()
     }
 
+    /// Returns whether work on commands waits for further calls of [`process`](Self::process). A driver
+    /// should let its other users of the node go first.
+    pub fn has_command_backlog(&self) -> bool {
+        self.context.slices.has_backlog()
+    }
+
+    /// Returns the credits by which the node admits submitted commands.
+    pub fn get_credits(&self) -> &SharedCredits {
+        &self.context.outbound_requests.credits
+    }
+
     /// Returns the node's totals and size.
     pub fn get_metrics(&self) -> CoreMetrics {
         CoreMetrics {
             replica_count: self.regions.count_replicas() as u32,
             leader_count: self.regions.count_leaders() as u32,
             relayed_message_count: self.context.relay.get_forwarded_message_count(),
+            not_admitted_command_count: self.get_credits().lock_table().refused_command_count,
             replication: self.context.replication.get_counters(),
             ..self.context.metrics
         }

@@ -21,9 +21,9 @@ use crate::message::{
 use crate::request::ReplyTo;
 
 /// Further requests that would wait are refused with `Overloaded`.
-const MAX_PARKED_BYTES: usize = 16 << 20;
-/// The bytes that each missing account counts against that limit.
-const MISSING_ACCOUNT_BYTES: usize = 64;
+const MAX_PARKED_COST: usize = 32 << 20;
+/// What each missing account counts against that limit.
+const MISSING_ACCOUNT_COST: usize = 256;
 /// How long a request waits if all its commands lack an account. It is below the request's timeout.
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// How long a request waits if it also has other commands, or for a parcel or an offer in transit.
@@ -42,7 +42,7 @@ type MissingAccounts = BTreeMap<AccountId, MissingAccount>;
 struct ParkedRequest {
     reply_to: ReplyTo,
     request: AnyRegionRequest,
-    byte_count: usize,
+    cost: usize,
     start_time: Duration,
     deadline: Duration,
     /// The pointer version of the committed state at `start_time`.
@@ -87,7 +87,7 @@ pub(super) struct AccountGate {
     /// In order of arrival.
     parked_requests: Vec<ParkedRequest>,
     released_requests: VecDeque<ParkedRequest>,
-    parked_bytes: usize,
+    parked_cost: usize,
     /// The accounts that parked requests may create. Only the first such request asks for the grant,
     /// because concurrent claims revoke each other.
     awaited_accounts: BTreeSet<AccountId>,
@@ -216,6 +216,10 @@ impl AccountGate {
         Some((reply_to, request))
     }
 
+    pub fn has_released_requests(&self) -> bool {
+        !self.released_requests.is_empty()
+    }
+
     fn is_tick_urgent(&self, now: Duration) -> bool {
         (self.next_tick_time).is_some_and(|time| time <= now + MAX_URGENT_TICK_DELAY)
     }
@@ -235,13 +239,13 @@ impl AccountGate {
         wait: Duration,
         offer_wait: Option<Duration>,
     ) {
-        if self.parked_bytes >= MAX_PARKED_BYTES {
+        if self.parked_cost >= MAX_PARKED_COST {
             return context.respond(reply_to, Err(RequestError::Overloaded));
         }
         let now = context.now.monotonic;
         let mut parked = ParkedRequest {
             reply_to,
-            byte_count: request.estimate_command_bytes() + accounts.len() * MISSING_ACCOUNT_BYTES,
+            cost: request.estimate_cost() + accounts.len() * MISSING_ACCOUNT_COST,
             request,
             start_time: now,
             deadline: now + wait + context.get_commit_allowance(),
@@ -252,7 +256,7 @@ impl AccountGate {
             search: SearchState::StartsAt(now),
         };
         self.advance_search(context, region, &mut parked);
-        self.parked_bytes += parked.byte_count;
+        self.parked_cost += parked.cost;
         self.parked_requests.push(parked);
     }
 
@@ -473,7 +477,7 @@ impl AccountGate {
         leader: &mut RegionLeader,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         let parked = self.released_requests.pop_front()?;
-        self.parked_bytes -= parked.byte_count;
+        self.parked_cost -= parked.cost;
         leader.set_committed_pointer_version(parked.committed_pointer_version);
         for account in parked.accounts.into_keys() {
             if let Some(region) = (parked.resolutions.get(&account).copied()).and_then(to_location)

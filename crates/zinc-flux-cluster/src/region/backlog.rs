@@ -21,6 +21,12 @@ use crate::error::FatalError;
 const BACKLOG_DELAY_MS: Range<u64> = 2000..6000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
+/// One step applies no further record after this many bytes, about a millisecond of commands.
+pub(super) const STEP_BYTES: usize = 128 << 10;
+/// A record of this size holds a field checkpoint or large values, which cost little per byte.
+const LARGE_RECORD_BYTES: usize = 256 << 10;
+/// A backlog with this many bytes in other records waits for no idle period, which a busy region never leaves.
+const URGENT_BACKLOG_BYTES: usize = 192 << 10;
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -48,6 +54,7 @@ impl BacklogQueue {
 pub(super) struct Backlog {
     records: Vec<(u64, Bytes)>,
     byte_count: usize,
+    small_record_bytes: usize,
     /// The entry in the [`BacklogQueue`].
     due_time: Option<Duration>,
 }
@@ -56,7 +63,13 @@ impl Backlog {
     pub fn push_record(&mut self, queue: &mut BacklogQueue, index: u64, record: Bytes) {
         queue.byte_count += record.len();
         self.byte_count += record.len();
+        self.small_record_bytes += measure_small_record(&record);
         self.records.push((index, record));
+    }
+
+    /// Returns whether the backlog would take too long to apply in one step.
+    pub fn needs_slices(&self) -> bool {
+        self.small_record_bytes >= URGENT_BACKLOG_BYTES
     }
 
     /// Enters `region` in `queue`, for the next idle period if the backlog `is_urgent` or large.
@@ -80,32 +93,47 @@ impl Backlog {
         queue.regions.insert((due_time, region));
     }
 
-    /// Applies every record to `state`, and calls `handle_applied` after each.
+    /// Applies the oldest records to `state` until they reach `max_bytes`, and calls `handle_applied`
+    /// after each. Returns their size.
     pub fn apply_records(
         &mut self,
         queue: &mut BacklogQueue,
         state: &mut RegionState,
+        max_bytes: usize,
         mut handle_applied: impl FnMut(&mut RegionState, AppliedRecord),
-    ) -> Result<(), FatalError> {
+    ) -> Result<usize, FatalError> {
         if self.records.is_empty() {
-            return Ok(());
+            return Ok(0);
         }
-        if let Some(due_time) = self.due_time.take() {
+        let mut byte_count = 0;
+        let record_count = (self.records.iter())
+            .take_while(|(_, record)| {
+                let is_included = byte_count < max_bytes;
+                byte_count += if is_included { record.len() } else { 0 };
+                is_included
+            })
+            .count();
+        if let Some(due_time) = self
+            .due_time
+            .take_if(|_| record_count == self.records.len())
+        {
             queue.regions.remove(&(due_time, state.get_id()));
         }
-        state.prefetch_counters(self.byte_count);
-        queue.byte_count -= std::mem::take(&mut self.byte_count);
-        let mut records = self.records.drain(..).peekable();
+        state.prefetch_counters(byte_count);
+        queue.byte_count -= byte_count;
+        self.byte_count -= byte_count;
+        let mut records = self.records.drain(..record_count).peekable();
         while let Some((index, record)) = records.next() {
             if let Some((_, next_record)) = records.peek() {
                 prefetch_slice(next_record);
             }
             // Each block header of a checkpoint locates the next, so their misses would be serial.
             load_remainder(&record);
+            self.small_record_bytes -= measure_small_record(&record);
             let applied = apply_record(state, index, &record)?;
             handle_applied(state, applied);
         }
-        Ok(())
+        Ok(byte_count)
     }
 
     /// Returns `state` with the records applied, or `None` if one is invalid.
@@ -119,6 +147,14 @@ impl Backlog {
 
     pub fn prefetch_end(&self) {
         prefetch_spare_capacity(&self.records, 1);
+    }
+}
+
+fn measure_small_record(record: &[u8]) -> usize {
+    if record.len() < LARGE_RECORD_BYTES {
+        record.len()
+    } else {
+        0
     }
 }
 

@@ -31,6 +31,7 @@ pub(super) type DeferredResponses = Vec<(ReplyTo, DeferredResponse)>;
 struct ProposedRecord {
     index: u64,
     byte_count: usize,
+    apply_cost: usize,
     deferrable: Option<DeferrableRecord>,
     responses: DeferredResponses,
 }
@@ -60,6 +61,8 @@ pub(super) struct CommitQueue {
     term: u64,
     /// The responses that wait for the open record.
     open_responses: DeferredResponses,
+    /// The cost of applying the writes in the open record.
+    open_apply_cost: usize,
     records: VecDeque<ProposedRecord>,
     byte_count: usize,
 }
@@ -70,6 +73,7 @@ impl CommitQueue {
             group,
             term,
             open_responses: Vec::new(),
+            open_apply_cost: 0,
             records: VecDeque::new(),
             byte_count: 0,
         }
@@ -81,6 +85,15 @@ impl CommitQueue {
 
     pub fn count_bytes(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn add_apply_cost(&mut self, cost: usize) {
+        self.open_apply_cost += cost;
+    }
+
+    /// Returns the cost of applying the writes in the oldest record.
+    pub fn get_next_apply_cost(&self) -> usize {
+        self.records.front().map_or(0, |record| record.apply_cost)
     }
 
     /// Attaches `response` to the next proposed record.
@@ -112,6 +125,7 @@ impl CommitQueue {
         self.records.push_back(ProposedRecord {
             index: id.index,
             byte_count,
+            apply_cost: std::mem::take(&mut self.open_apply_cost),
             deferrable,
             responses: std::mem::take(&mut self.open_responses),
         });
@@ -122,6 +136,7 @@ impl CommitQueue {
     /// Ends an open record that stayed empty, as after a duplicate command. Its responses wait for
     /// the previous record, which may hold the original. They are returned if there is none.
     pub fn skip_empty_record(&mut self) -> DeferredResponses {
+        self.open_apply_cost = 0;
         if let Some(previous_record) = self.records.back_mut() {
             previous_record.responses.append(&mut self.open_responses);
         }

@@ -9,6 +9,7 @@ use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
 
+use super::backlog::STEP_BYTES;
 use super::commit_latency::CommitLatency;
 use super::departures::DepartureReporter;
 use super::failure::{FailureHistory, TickFailure};
@@ -150,6 +151,50 @@ impl RegionHost {
             || replica.is_some_and(|replica| replica.tick_outcomes.get_unresolved_start().is_some())
     }
 
+    /// Handles a commit, or postpones it if it has writes and the budget is spent.
+    fn receive_commit(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        record: (LogId, Bytes),
+    ) -> Result<(), FatalError> {
+        if let Some(replica) = self.replicas.get_mut(region)
+            && (!replica.postponed_commits.is_empty()
+                || (context.slices.get_budget() == 0 && replica.get_next_apply_cost() > 0))
+        {
+            replica.postponed_commits.push_back(record);
+            context.slices.postpone_apply(region);
+            return Ok(());
+        }
+        self.handle_commit(context, region, record)
+    }
+
+    fn pop_postponed_commit(&mut self, region: RegionId) -> Option<(LogId, Bytes)> {
+        self.replicas.get_mut(region)?.postponed_commits.pop_front()
+    }
+
+    /// Gives the next waiting region its turn in the current slice. Returns whether there was one.
+    pub fn begin_next_turn(&mut self, context: &mut Context) -> Result<bool, FatalError> {
+        let Some(region) = context.slices.poll_applying_region() else {
+            let region = context.slices.poll_executing_region();
+            return Ok(region
+                .inspect(|&region| _ = self.replicas.mark_dirty(region))
+                .is_some());
+        };
+        while context.slices.get_budget() > 0
+            && let Some(record) = self.pop_postponed_commit(region)
+        {
+            self.handle_commit(context, region, record)?;
+        }
+        if let Some(replica) = self.replicas.get_mut(region)
+            && (!replica.postponed_commits.is_empty()
+                || replica.apply_backlog_slice(context, &mut self.shared)?)
+        {
+            context.slices.postpone_apply(region);
+        }
+        Ok(true)
+    }
+
     fn handle_commit(
         &mut self,
         context: &mut Context,
@@ -252,7 +297,7 @@ impl RegionHost {
         event: GroupEvent,
     ) -> Result<(), FatalError> {
         if let GroupEvent::Committed { id, data, .. } = event {
-            return self.handle_commit(context, region, (id, data));
+            return self.receive_commit(context, region, (id, data));
         }
         self.apply_backlog(context, region)?;
         match (event, self.replicas.mark_dirty(region)) {
@@ -322,8 +367,12 @@ impl RegionHost {
         region: RegionId,
         request: AnyRegionRequest,
     ) -> Result<(), FatalError> {
+        if !request.get_commands().is_empty() {
+            if let Some(replica) = self.replicas.get_mut(region) {
+                replica.apply_backlog(context, &mut self.shared)?;
+            }
         // An audit reaches all regions at once. Its cut is read only after the marker is applied.
-        if !matches!(
+        } else if !matches!(
             request,
             AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(..))
         ) {
@@ -374,11 +423,13 @@ impl RegionHost {
         self.detect_hung_ticks(context);
         self.release_expired_cuts(now);
         let mut value_count = 0;
+        let mut byte_count = 0;
         while value_count < MAX_VALUE_COUNT
+            && byte_count < STEP_BYTES
             && let Some(region) = self.find_due_backlog(now.saturating_sub(MAX_BACKLOG_LATENESS))
         {
             value_count += self.get_state(region).map_or(0, count_values);
-            self.apply_backlog(context, region)?;
+            byte_count += self.apply_backlog_part(context, region)?;
         }
         Ok(())
     }
@@ -462,11 +513,22 @@ impl RegionHost {
         self.shared.backlogs.find_due_region(time)
     }
 
-    pub fn apply_backlog(
+    /// Applies one step of the backlog of `region`, and returns its size.
+    pub fn apply_backlog_part(
         &mut self,
         context: &mut Context,
         region: RegionId,
-    ) -> Result<(), FatalError> {
+    ) -> Result<usize, FatalError> {
+        (self.replicas.get_mut(region)).map_or(Ok(0), |replica| {
+            replica.apply_backlog_part(context, &mut self.shared, STEP_BYTES)
+        })
+    }
+
+    /// Applies every record of `region` that has committed.
+    fn apply_backlog(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
+        while let Some(record) = self.pop_postponed_commit(region) {
+            self.handle_commit(context, region, record)?;
+        }
         match self.replicas.get_mut(region) {
             Some(replica) => replica.apply_backlog(context, &mut self.shared),
             None => Ok(()),

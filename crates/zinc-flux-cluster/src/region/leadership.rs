@@ -25,7 +25,7 @@ use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
 use super::writes::{
-    FULL_RECORD_BYTES, MAX_BATCH_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full,
+    FULL_RECORD_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full,
     select_propose_function,
 };
 use crate::clocks::GroupClock;
@@ -99,7 +99,7 @@ impl Leadership {
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
             schedule: TickSchedule::default(),
-            writes: WriteExecutor::new(MarkerGate::new(state), clock),
+            writes: WriteExecutor::new(state.get_id(), MarkerGate::new(state), clock),
             batch_deadline: None,
             commit_queue: CommitQueue::new(get_group_id(state.get_id()), term),
             released_responses: Vec::new(),
@@ -137,6 +137,7 @@ impl Leadership {
             });
         }
         let mut leader = (self.leader.take()).ok_or(TickError::AlreadyOpen { region })?;
+        context.slices.begin_tick(context.now.monotonic);
         // A host that ticks back to back must not starve the queued commands.
         let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
         (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
@@ -154,6 +155,7 @@ impl Leadership {
     /// Takes the speculative state back, and stages the record of `tick`. Also returns whether the
     /// replica must advance now; otherwise nothing is due before the commit, which advances it.
     pub fn stage_tick(&mut self, context: &mut Context, tick: SealedTick) -> (Option<LogId>, bool) {
+        context.slices.end_tick(context.now.monotonic);
         let deferrable = tick.get_deferrable_record();
         let (leader, record) = tick.finish(&mut self.exchange);
         self.leader = Some(leader);
@@ -286,6 +288,7 @@ impl Leadership {
         (self.writes.marker_gate).observe_marker(self.exchange.get_received_marker());
         self.writes.marker_gate.request_admission(now, state, pacer);
         self.advance_writes(context, state);
+        self.writes.queue.overload_meter.expire_overload(now);
         self.writes.delivery_sender.send_batches(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
     }
@@ -308,11 +311,11 @@ impl Leadership {
             if std::mem::take(&mut self.writes.has_closed_links) {
                 leader.drain_closed_links(&mut self.exchange);
             }
-            if is_pipeline_full(&self.commit_queue) {
+            let record_bytes = leader.get_open_record_bytes();
+            if is_pipeline_full(&self.commit_queue, record_bytes) {
                 return;
             }
-            let record_bytes = leader.get_open_record_bytes();
-            if (1..MAX_BATCH_BYTES).contains(&record_bytes) {
+            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
                 self.batch_deadline = find_batch_deadline(context, tick_time);
             }
             if self.batch_deadline.is_none() {
@@ -345,15 +348,15 @@ impl Leadership {
             )),
             Peer(RegionPeerRequest::Deliver(ref batch)) => {
                 self.writes.marker_gate.observe_marker(batch.marker);
-                self.writes.queue.push(reply_to, request)
+                self.writes.queue.push(context, reply_to, request)
             }
             Peer(RegionPeerRequest::TakeCut(marker, _)) if marker.epoch > state.get_epoch() => {
                 self.writes.marker_gate.observe_marker(marker);
-                self.writes.queue.push(reply_to, request)
+                self.writes.queue.push(context, reply_to, request)
             }
             Peer(RegionPeerRequest::ExecuteStep(ref step)) => {
                 self.writes.marker_gate.observe_marker(step.marker);
-                self.writes.queue.push(reply_to, request)
+                self.writes.queue.push(context, reply_to, request)
             }
             Peer(RegionPeerRequest::TraceAccount(trace)) if !needs_confirmation(state, trace) => {
                 let response = DeferredResponse::Read(request);
@@ -430,7 +433,7 @@ impl Leadership {
                 | RegionPeerRequest::ConfirmRecovery(_)
                 | RegionPeerRequest::ReconcileDeliveries(..)
                 | RegionPeerRequest::ReconcileBorder(..),
-            ) => self.writes.queue.push(reply_to, request),
+            ) => self.writes.queue.push(context, reply_to, request),
         };
         if let Err(error) = result {
             context.respond(reply_to, Err(error));
@@ -533,7 +536,7 @@ impl Leadership {
         let trackers = self.change_tracker.into_iter();
         let origins = (self.commit_queue.into_origins())
             .chain(self.released_responses.into_iter().map(|entry| entry.0))
-            .chain(self.writes.into_origins())
+            .chain(self.writes.into_origins(context))
             .chain(self.reads.into_origins())
             .chain(trackers.flat_map(|tracker| tracker.into_origins()));
         for reply_to in origins {
@@ -545,6 +548,7 @@ impl Leadership {
         let timeouts = [
             self.exchange.get_next_timeout(),
             self.batch_deadline,
+            self.writes.queue.overload_meter.get_next_timeout(),
             self.writes.cell_reads.get_next_timeout(now),
             self.writes.account_gate.get_next_timeout(now),
             self.writes.message_router.get_next_timeout(now),

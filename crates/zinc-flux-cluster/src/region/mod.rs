@@ -21,6 +21,7 @@ mod handover;
 mod host;
 mod leadership;
 mod message_router;
+mod overload_meter;
 mod prefetch;
 mod reads;
 mod reconcile;
@@ -34,6 +35,7 @@ mod tick;
 mod tick_latency;
 mod tick_outcomes;
 mod view_gate;
+mod write_queue;
 mod writes;
 
 pub(crate) use self::host::RegionHost;

@@ -4,6 +4,7 @@
 //! committed state and dropped with its term.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use zinc_flux_ledger::{RegionPhase, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, NodeId};
 
-use super::backlog::{Backlog, BacklogQueue};
+use super::backlog::{Backlog, BacklogQueue, STEP_BYTES};
 use super::cut_pacing::SnapshotPacer;
 use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
@@ -30,6 +31,9 @@ use crate::request::ReplyTo;
 
 /// A tick is expected to commit within this time after it is due.
 const COMMIT_DELAY_MARGIN: Duration = Duration::from_millis(50);
+
+/// The cost of applying a byte of a record, if that holds small commands.
+const APPLY_COST_PER_BYTE: usize = 4;
 
 /// The state of the node that applies to all its replicas.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -55,6 +59,9 @@ pub(super) struct Replica {
     /// The committed state, without the backlog.
     pub state: RegionState,
     backlog: Backlog,
+    /// The commits that a leader handles in a later slice, as if it had learned of them later. Every
+    /// other event, and every request without commands, is handled after them.
+    pub postponed_commits: VecDeque<(LogId, Bytes)>,
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
@@ -71,6 +78,7 @@ impl Replica {
         Self {
             state,
             backlog: Backlog::default(),
+            postponed_commits: VecDeque::new(),
             elected_term: None,
             leadership: None,
             tick_outcomes: TickOutcomes::default(),
@@ -89,6 +97,8 @@ impl Replica {
         (id, record): (LogId, Bytes),
         is_busy: bool,
     ) -> Result<(), FatalError> {
+        let record_bytes = record.len();
+        context.slices.charge_cost(self.get_next_apply_cost());
         self.tick_outcomes.resolve_up_to(context, id);
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
         let tick = (self.leadership.as_mut())
@@ -101,12 +111,38 @@ impl Replica {
             may_defer = tick.is_deferrable() && !leadership.has_change_readers();
             has_responses = leadership.release_tick(context, &self.state, tick);
         }
-        if !may_defer || (has_responses && !is_busy) || shared.backlogs.is_full() {
+        if !may_defer || (has_responses && !is_busy) {
             return self.apply_backlog(context, shared);
         }
         let region = self.state.get_id();
         (self.backlog).schedule_apply(context, &mut shared.backlogs, region, has_responses);
+        if shared.backlogs.is_full() {
+            self.apply_backlog_part(context, shared, STEP_BYTES.max(2 * record_bytes))?;
+        } else if self.backlog.needs_slices() {
+            context.slices.postpone_apply(region);
+        }
         Ok(())
+    }
+
+    /// Returns the cost of the writes in the record that this leader expects to commit next.
+    pub fn get_next_apply_cost(&self) -> usize {
+        (self.leadership.as_ref()).map_or(0, |leadership| {
+            leadership.commit_queue.get_next_apply_cost()
+        })
+    }
+
+    /// Applies as much of a large backlog as the slice allows. Returns whether it needs another one.
+    pub fn apply_backlog_slice(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<bool, FatalError> {
+        if self.backlog.needs_slices() {
+            let max_bytes = context.slices.get_budget() / APPLY_COST_PER_BYTE;
+            let byte_count = self.apply_backlog_part(context, shared, max_bytes)?;
+            context.slices.charge_cost(byte_count * APPLY_COST_PER_BYTE);
+        }
+        Ok(self.backlog.needs_slices())
     }
 
     /// Applies the committed records, and sends the responses that waited for them.
@@ -115,30 +151,48 @@ impl Replica {
         context: &mut Context,
         shared: &mut SharedResources,
     ) -> Result<(), FatalError> {
+        (self.apply_backlog_part(context, shared, usize::MAX)).map(drop)
+    }
+
+    /// Like [`apply_backlog`](Self::apply_backlog), until the records reach `max_bytes`. Returns their size.
+    pub fn apply_backlog_part(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+        max_bytes: usize,
+    ) -> Result<usize, FatalError> {
+        // A leader's responses need the whole backlog, which holds no commands.
+        let max_bytes = if self.leadership.is_some() {
+            usize::MAX
+        } else {
+            max_bytes
+        };
         // A follower's snapshot only lets an export survive a failover.
         let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
         self.state.set_omits_cut_snapshots(omits_snapshots);
         let has_readers = (self.leadership.as_deref()).is_some_and(Leadership::has_change_readers);
         self.state.set_collects_evicted_commands(has_readers);
-        (self.backlog).apply_records(&mut shared.backlogs, &mut self.state, |state, applied| {
-            if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
-                let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
-                (shared.cut_retention).track_snapshot(now, state, marker.epoch, is_leader);
-                (shared.snapshot_jobs).start_cut_job(
-                    context,
-                    state,
-                    marker.epoch,
-                    SnapshotUse::Retention,
-                );
-            }
-            if let Some(leadership) = &mut self.leadership {
-                leadership.handle_applied(context, state, &applied);
-            }
-        })?;
+        let (queue, state) = (&mut shared.backlogs, &mut self.state);
+        let byte_count =
+            (self.backlog).apply_records(queue, state, max_bytes, |state, applied| {
+                if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
+                    let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
+                    (shared.cut_retention).track_snapshot(now, state, marker.epoch, is_leader);
+                    (shared.snapshot_jobs).start_cut_job(
+                        context,
+                        state,
+                        marker.epoch,
+                        SnapshotUse::Retention,
+                    );
+                }
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.handle_applied(context, state, &applied);
+                }
+            })?;
         if let Some(leadership) = &mut self.leadership {
             leadership.send_released_responses(context, &self.state);
         }
-        Ok(())
+        Ok(byte_count)
     }
 
     /// Returns whether the region has executed a step. A staged one also counts an activation that only

@@ -35,6 +35,7 @@ impl RegionStatus {
             degraded_links: Vec::new(),
             undeliverable_accounts: Vec::new(),
             blocked_receivers: Vec::new(),
+            command_overload: None,
         }
     }
 
@@ -63,6 +64,7 @@ impl RegionStatus {
                 .list_blocked_receivers()
                 .take(MAX_SAMPLE_COUNT))
             .collect(),
+            command_overload: writes.queue.overload_meter.get_overload(),
             ..Self::from_follower(state)
         }
     }

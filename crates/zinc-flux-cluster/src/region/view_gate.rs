@@ -54,7 +54,7 @@ impl ViewGate {
         &mut self,
         context: &mut Context,
         leader: &mut RegionLeader,
-        mut pop_request: impl FnMut() -> Option<QueuedRequest>,
+        mut pop_request: impl FnMut(&mut Context) -> Option<QueuedRequest>,
     ) -> Option<QueuedRequest> {
         while let Some(Refresh { keys, request }) = self.finished_refreshes.pop_front() {
             leader.confirm_view(keys, &context.routes.get_view().list_registry());
@@ -63,7 +63,7 @@ impl ViewGate {
             }
         }
         loop {
-            let request = pop_request()?;
+            let request = pop_request(context)?;
             let AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request.1
             else {
                 return Some(request);
@@ -76,6 +76,10 @@ impl ViewGate {
             let request = Some(request);
             self.start_refresh(context, leader.get_id(), Refresh { keys, request });
         }
+    }
+
+    pub fn has_finished_refreshes(&self) -> bool {
+        !self.finished_refreshes.is_empty()
     }
 
     fn start_refresh(&mut self, context: &mut Context, region: RegionId, refresh: Refresh) {

@@ -3,12 +3,11 @@
 //! Invariant: a write waits for a tick only if that tick is imminent and the node has enough
 //! commands to share a sync, so an idle region answers at once at any tick rate.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    CommandError, CommandKey, RegionLeader, RegionPhase, RegionState, StepAction, StepError,
-    TickRate, TopologyStep,
+    CommandError, CommandKey, RegionId, RegionLeader, RegionPhase, RegionState, StepAction,
+    StepError, TickRate, TopologyStep,
 };
 use zinc_flux_replication::Replication;
 
@@ -19,93 +18,27 @@ use super::cut_pacing::MarkerGate;
 use super::delivery_sender::DeliverySender;
 use super::message_router::MessageRouter;
 use super::view_gate::ViewGate;
+use super::write_queue::WriteQueue;
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
-    AnyRegionRequest, ControlError, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest,
-    RegionResponse, RequestError, RequestId, RequestResult,
+    AnyRegionRequest, ControlError, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
+    RequestId, RequestResult,
 };
 use crate::request::ReplyTo;
 
-/// A write is refused with `Overloaded` while the region's queue holds this much.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
-/// Writes stay in the open record while this many records, or this many bytes, are uncommitted.
+/// Writes stay in the open record while this many records, or this many bytes, are uncommitted. A full
+/// record may be proposed behind twice as many.
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
-/// No further write joins an open record of this size.
-pub(super) const FULL_RECORD_BYTES: usize = 1 << 20;
-/// An open record of this size is worth a sync of its own, so it waits for no tick.
-pub(super) const MAX_BATCH_BYTES: usize = 192 << 10;
+/// No further write joins an open record of this size, so that replicas apply it in one short step. It
+/// is worth a sync of its own, and waits for no tick.
+pub(super) const FULL_RECORD_BYTES: usize = 96 << 10;
 /// A write waits for the next tick only if that is expected within this time.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// How long a write keeps waiting for a tick that is late.
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
-
-/// The writes that wait for an open tick to end, or for earlier records to commit.
-#[derive(Default)]
-pub(super) struct WriteQueue {
-    requests: VecDeque<(ReplyTo, AnyRegionRequest, usize)>,
-    /// The requests that would log a marker which must wait. Later requests pass them.
-    postponed_requests: VecDeque<(ReplyTo, AnyRegionRequest, usize)>,
-    byte_count: usize,
-}
-
-impl WriteQueue {
-    pub fn push(
-        &mut self,
-        reply_to: ReplyTo,
-        request: AnyRegionRequest,
-    ) -> Result<(), RequestError> {
-        let commands = match &request {
-            Peer(RegionPeerRequest::ExecuteCommands(commands)) => commands.as_slice(),
-            Public(RegionRequest::ClaimAccounts(ids)) if ids.len() > MAX_BATCH_COMMAND_COUNT => {
-                return Err(RequestError::Invalid(format!(
-                    "account count {} exceeds the limit of {MAX_BATCH_COMMAND_COUNT}",
-                    ids.len()
-                )));
-            }
-            _ => &[],
-        };
-        if commands.len() > MAX_BATCH_COMMAND_COUNT {
-            return Err(RequestError::Invalid(format!(
-                "command count {} exceeds the limit of {MAX_BATCH_COMMAND_COUNT}",
-                commands.len()
-            )));
-        }
-        if self.byte_count >= MAX_QUEUED_BYTES && !commands.is_empty() {
-            return Err(RequestError::Overloaded);
-        }
-        let byte_count = request.estimate_command_bytes();
-        self.byte_count += byte_count;
-        self.requests.push_back((reply_to, request, byte_count));
-        Ok(())
-    }
-
-    fn pop(&mut self, admits_markers: bool) -> Option<(ReplyTo, AnyRegionRequest)> {
-        while let Some(entry) = self.requests.pop_front_if(|(_, request, _)| {
-            !admits_markers
-                && matches!(
-                    request,
-                    Peer(
-                        RegionPeerRequest::TakeCut(..)
-                            | RegionPeerRequest::Deliver(_)
-                            | RegionPeerRequest::ExecuteStep(_)
-                    )
-                )
-        }) {
-            self.postponed_requests.push_back(entry);
-        }
-        let postponed = self.postponed_requests.pop_front_if(|_| admits_markers);
-        let (reply_to, request, byte_count) = postponed.or_else(|| self.requests.pop_front())?;
-        self.byte_count -= byte_count;
-        Some((reply_to, request))
-    }
-
-    fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
-        (self.requests.into_iter().chain(self.postponed_requests)).map(|(reply_to, ..)| reply_to)
-    }
-}
 
 /// Takes a leader's writes from their arrival to the open record.
 pub(super) struct WriteExecutor {
@@ -125,9 +58,9 @@ pub(super) struct WriteExecutor {
 }
 
 impl WriteExecutor {
-    pub fn new(marker_gate: MarkerGate, clock: GroupClock) -> Self {
+    pub fn new(region: RegionId, marker_gate: MarkerGate, clock: GroupClock) -> Self {
         Self {
-            queue: WriteQueue::default(),
+            queue: WriteQueue::new(region),
             marker_gate,
             view_gate: ViewGate::default(),
             account_gate: AccountGate::default(),
@@ -140,7 +73,7 @@ impl WriteExecutor {
         }
     }
 
-    /// Adds queued writes to the open record of `leader` until it is full.
+    /// Adds queued writes to the open record of `leader` until it is full, or the slice ends.
     pub fn execute_writes(
         &mut self,
         context: &mut Context,
@@ -158,10 +91,12 @@ impl WriteExecutor {
         let gate = &mut self.account_gate;
         gate.advance(context, leader, state, next_tick_time, admits_markers);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
+            && context.slices.may_execute(leader.get_id())
             && let Some((reply_to, request)) =
                 gate.poll_request(context, leader, |context, leader| {
-                    (self.view_gate)
-                        .poll_request(context, leader, || self.queue.pop(admits_markers))
+                    (self.view_gate).poll_request(context, leader, |context| {
+                        self.queue.pop(context, admits_markers)
+                    })
                 })
         {
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
@@ -172,10 +107,22 @@ impl WriteExecutor {
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
             let is_resent = context.inbound_requests.is_resent(reply_to);
+            let (cost, record_bytes) = (request.estimate_cost(), leader.get_open_record_bytes());
             let response = execute_write(leader, state, request, unix_time_ms, is_resent);
+            // Only the record shows the size of read values, carried accounts and deliveries.
+            let cost = cost + leader.get_open_record_bytes().saturating_sub(record_bytes);
+            context.slices.charge_cost(cost - cost / 4);
+            commit_queue.add_apply_cost(cost / 2);
             gate.finish_request(leader);
             let response = response.unwrap_or_else(DeferredResponse::Failed);
             commit_queue.defer_response(reply_to, response);
+        }
+        if !context.slices.may_execute(leader.get_id())
+            && (!self.queue.is_empty()
+                || gate.has_released_requests()
+                || self.view_gate.has_finished_refreshes())
+        {
+            context.slices.postpone_execution(leader.get_id());
         }
         if leader.get_phase() == RegionPhase::Active {
             self.message_router.advance(context, leader);
@@ -202,17 +149,22 @@ impl WriteExecutor {
         }
     }
 
-    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
-        (self.queue.into_origins())
+    pub fn into_origins(mut self, context: &mut Context) -> impl Iterator<Item = ReplyTo> + use<> {
+        (self.queue.take_origins(context).into_iter())
             .chain(self.view_gate.into_origins())
             .chain(self.account_gate.into_origins())
             .chain(self.cell_reads.into_origins())
     }
 }
 
-/// Returns whether writes stay in the open record until more of `commit_queue` has committed.
-pub(super) fn is_pipeline_full(commit_queue: &CommitQueue) -> bool {
-    commit_queue.count_records() >= MAX_PIPELINED_RECORD_COUNT
+/// Returns whether an open record of `record_bytes` waits until more of `commit_queue` has committed.
+pub(super) fn is_pipeline_full(commit_queue: &CommitQueue, record_bytes: usize) -> bool {
+    let factor = if record_bytes < FULL_RECORD_BYTES {
+        1
+    } else {
+        2
+    };
+    commit_queue.count_records() >= factor * MAX_PIPELINED_RECORD_COUNT
         || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES
 }
 

@@ -147,7 +147,7 @@ fn full_queue_refuses_commands_without_executing_them() {
         !errors.is_empty()
             && errors
                 .iter()
-                .all(|error| *error == RequestError::Overloaded)
+                .all(|error| matches!(error, RequestError::NotAdmitted { .. }))
     );
     let accepted_count = (ids.len() - errors.len()) * MAX_BATCH_COMMAND_COUNT;
     assert_eq!(cluster.read_player_balance(REGION_0), accepted_count as u64);

@@ -101,6 +101,12 @@ impl From<RequestError> for ApiError {
                 (StatusCode::SERVICE_UNAVAILABLE, "timeout")
             }
             RequestError::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+            RequestError::NotAdmitted { retry_after, .. } => {
+                let status = StatusCode::TOO_MANY_REQUESTS;
+                let mut problem = Self::new(status, Problem::NOT_ADMITTED, &error);
+                problem.0.retry_after_ms = Some(retry_after.as_millis() as u32);
+                return problem;
+            }
             RequestError::UnknownRegion(_) => (StatusCode::NOT_FOUND, "unknown_region"),
             RequestError::RegionRemoved { heir, .. } => {
                 return Self::from_removal(StatusCode::GONE, *heir, &error);

@@ -73,7 +73,7 @@ impl InboundRequests {
     /// Removes the next request if it carries commands.
     pub(crate) fn poll_commands(&mut self) -> Option<InboundRequest> {
         self.queue.pop_front_if(|inbound| {
-            matches!(&inbound.request, AnyRequest::Region(_, request) if request.estimate_command_bytes() > 0)
+            matches!(&inbound.request, AnyRequest::Region(_, request) if !request.get_commands().is_empty())
         })
     }
 

@@ -11,17 +11,18 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
-use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId};
+use crate::admission::{AdmissionConfig, SharedCredits, Ticket};
+use crate::message::{
+    AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId, get_group_id,
+};
 
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
 pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
 
-/// Commands also fail with `Overloaded` while the pending ones occupy this much.
-const MAX_PENDING_COMMAND_BYTES: usize = 32 << 20;
 /// A group that has answered none of its pending commands for this long has a smaller limit of its own.
 /// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_STALLED_COMMAND_BYTES: usize = 8 << 10;
+const MAX_STALLED_COST: usize = 32 << 10;
 /// A write waits for a full pipeline and then for its own record, each for up to two syncs. This
 /// node's syncs stand for those of the replicas, and lengthen the timeouts of requests to a leader.
 const MAX_COMMIT_SYNC_COUNT: u32 = 4;
@@ -54,7 +55,8 @@ struct PendingRequest {
     requester: Requester,
     destination: Destination,
     request: AnyRequest,
-    command_bytes: usize,
+    /// Present if the request has commands.
+    ticket: Option<Ticket>,
     start_time: Duration,
     deadline: Duration,
     /// From this time on, the request fails instead of being retransmitted.
@@ -84,7 +86,7 @@ impl PendingRequest {
 /// The requests that await a response, and the responses that await their requester.
 pub(crate) struct OutboundRequests {
     next_id: u64,
-    command_bytes: usize,
+    pub(crate) credits: SharedCredits,
     pending: FxHashMap<RequestId, PendingRequest>,
     timers: BTreeSet<(Duration, RequestId)>,
     by_group: BTreeSet<(GroupId, RequestId)>,
@@ -95,10 +97,10 @@ pub(crate) struct OutboundRequests {
 
 impl OutboundRequests {
     /// IDs start at random, so that a response to an earlier process matches no request.
-    pub(crate) fn new(random: &mut fastrand::Rng) -> Self {
+    pub(crate) fn new(random: &mut fastrand::Rng, config: &AdmissionConfig) -> Self {
         Self {
             next_id: random.u64(..1 << 62),
-            command_bytes: 0,
+            credits: SharedCredits::new(config),
             pending: FxHashMap::default(),
             timers: BTreeSet::new(),
             by_group: BTreeSet::new(),
@@ -133,31 +135,50 @@ impl OutboundRequests {
         id
     }
 
-    fn has_command_capacity(
+    /// Decides whether a new request is sent, and takes the credit for its commands.
+    fn admit_request(
+        &mut self,
+        now: Duration,
+        request: &AnyRequest,
+        commit_allowance: Duration,
+    ) -> Result<Option<Ticket>, RequestError> {
+        if self.pending.len() >= MAX_PENDING_REQUEST_COUNT {
+            return Err(RequestError::Overloaded);
+        }
+        let AnyRequest::Region(region, request) = request else {
+            return Ok(None);
+        };
+        let commands = request.get_commands();
+        let Some(command) = commands.first() else {
+            return Ok(None);
+        };
+        if self.is_stalled_and_full(now, get_group_id(*region), commit_allowance) {
+            return Err(RequestError::Overloaded);
+        }
+        let mut credits = self.credits.lock_table();
+        credits.commit_allowance = commit_allowance;
+        (credits.admit_request(now, *region, &command.caller, request.estimate_cost()))
+            .inspect_err(|_| credits.refused_command_count += commands.len() as u64)
+            .map(Some)
+    }
+
+    fn is_stalled_and_full(
         &self,
         now: Duration,
-        destination: Destination,
+        group: GroupId,
         commit_allowance: Duration,
     ) -> bool {
-        let Destination::Leader(group) = destination else {
-            return true;
-        };
         let mut batches = (self.list_pending_ids(group).map(|id| &self.pending[&id]))
-            .filter(|pending| pending.command_bytes > 0)
+            .filter_map(|pending| Some((pending.start_time, pending.ticket.as_ref()?.cost)))
             .peekable();
         let is_old = |&time: &Duration| now >= time + STALL_TIMEOUT + commit_allowance;
-        if self.reply_times.get(&group).is_none_or(is_old)
-            && batches
-                .peek()
-                .is_some_and(|oldest| is_old(&oldest.start_time))
-        {
-            let mut remaining_bytes = MAX_STALLED_COMMAND_BYTES;
-            return batches.all(|pending| {
-                remaining_bytes = remaining_bytes.saturating_sub(pending.command_bytes);
-                remaining_bytes > 0
-            });
-        }
-        self.command_bytes < MAX_PENDING_COMMAND_BYTES
+        let mut total_cost = 0;
+        self.reply_times.get(&group).is_none_or(is_old)
+            && batches.peek().is_some_and(|(time, _)| is_old(time))
+            && batches.any(|(_, cost)| {
+                total_cost += cost;
+                total_cost >= MAX_STALLED_COST
+            })
     }
 
     /// Iterates over the requests for the leader of `group`, oldest first.
@@ -180,7 +201,7 @@ impl OutboundRequests {
         }
     }
 
-    fn complete_request(&mut self, id: RequestId, result: RequestResult) {
+    fn complete_request(&mut self, now: Duration, id: RequestId, result: RequestResult) {
         let Some(pending) = self.pending.remove(&id) else {
             return;
         };
@@ -188,7 +209,9 @@ impl OutboundRequests {
         if let Some(group) = pending.get_group() {
             self.by_group.remove(&(group, id));
         }
-        self.command_bytes -= pending.command_bytes;
+        if let Some(ticket) = pending.ticket {
+            (self.credits.lock_table()).release_ticket(now, ticket, result.is_ok());
+        }
         self.completed.push_back((pending.requester, id, result));
     }
 }

@@ -7,9 +7,9 @@ use zinc_flux_ledger::CommandError;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{
-    MAX_COMMIT_ALLOWANCE, MAX_COMMIT_SYNC_COUNT, MAX_PENDING_REQUEST_COUNT, MAX_REDIRECT_DELAY,
-    MAX_RETRANSMIT_TIMEOUT, MIN_REDIRECT_DELAY, MIN_RETRANSMIT_TIMEOUT, PendingRequest,
-    RETRANSMIT_NANOSECONDS_PER_BYTE, ROUTE_QUERY_DELAY, Requester,
+    MAX_COMMIT_ALLOWANCE, MAX_COMMIT_SYNC_COUNT, MAX_REDIRECT_DELAY, MAX_RETRANSMIT_TIMEOUT,
+    MIN_REDIRECT_DELAY, MIN_RETRANSMIT_TIMEOUT, PendingRequest, RETRANSMIT_NANOSECONDS_PER_BYTE,
+    ROUTE_QUERY_DELAY, Requester,
 };
 use crate::backoff::compute_backoff;
 use crate::context::{Channel, Context};
@@ -107,24 +107,19 @@ impl Context {
         let commit_allowance = self.get_commit_allowance() * u32::from(awaits_commit);
         let requests = &mut self.outbound_requests;
         let start_time = self.now.monotonic;
-        let command_bytes = match &request {
-            AnyRequest::Region(_, request) => request.estimate_command_bytes(),
-            _ => 0,
+        let admission = (requester != Requester::Control)
+            .then(|| requests.admit_request(start_time, &request, commit_allowance));
+        let ticket = match admission.transpose() {
+            Ok(ticket) => ticket.flatten(),
+            Err(error) => return requests.refuse_request(requester, error),
         };
-        let has_capacity = requests.pending.len() < MAX_PENDING_REQUEST_COUNT
-            && (command_bytes == 0
-                || requests.has_command_capacity(start_time, destination, commit_allowance));
-        if requester != Requester::Control && !has_capacity {
-            return requests.refuse_request(requester, RequestError::Overloaded);
-        }
         let id = requests.allocate_id();
-        requests.command_bytes += command_bytes;
         let deadline = (start_time + commit_allowance).saturating_add(timeout);
         let pending = PendingRequest {
             requester,
             destination,
             request,
-            command_bytes,
+            ticket,
             start_time,
             deadline,
             lease_end_time: Duration::MAX,
@@ -173,7 +168,17 @@ impl Context {
             let retransmit_time = pending.retransmit_time.take();
             if pending.deadline <= now {
                 self.outbound_requests
-                    .complete_request(id, Err(RequestError::Timeout));
+                    .complete_request(now, id, Err(RequestError::Timeout));
+                continue;
+            }
+            // The leader is working through the caller's earlier requests, so a copy would only add to them.
+            if let Some(ticket) = pending.ticket.as_ref().filter(|_| pending.target.is_some())
+                && (self.outbound_requests.credits.lock_table())
+                    .is_behind_served_requests(ticket, now.saturating_sub(ROUTE_QUERY_DELAY))
+            {
+                pending.retransmit_time = retransmit_time.map(|time| time + ROUTE_QUERY_DELAY);
+                self.outbound_requests
+                    .set_timer(id, now + ROUTE_QUERY_DELAY);
                 continue;
             }
             // The first redirect already names the leader, or subscribes to its election.
@@ -227,23 +232,37 @@ impl Context {
         let Some(pending) = requests.pending.get_mut(&id) else {
             return;
         };
-        if !matches!(result, Err(RequestError::NotLeader)) {
-            if result.is_ok() && pending.command_bytes > 0 {
-                (requests.reply_times).extend(pending.get_group().zip(Some(self.now.monotonic)));
+        let now = self.now.monotonic;
+        // Another copy may be executed, so the submitter must not learn of a leader's refusal.
+        if !matches!(
+            result,
+            Err(RequestError::NotLeader | RequestError::NotAdmitted { .. })
+        ) {
+            if result.is_ok() && pending.ticket.is_some() {
+                (requests.reply_times).extend(pending.get_group().zip(Some(now)));
             }
             if pending.outstanding_count > 1 {
                 mask_unstored_errors(&mut result);
             }
-            requests.complete_request(id, result);
+            requests.complete_request(now, id, result);
         } else if pending.target == Some(from) {
             pending.outstanding_count -= 1;
             (pending.target, pending.retransmit_time) = (None, None);
-            let delay = compute_backoff(
+            let mut delay = compute_backoff(
                 MIN_REDIRECT_DELAY,
                 MAX_REDIRECT_DELAY,
                 pending.attempt_count,
             );
-            requests.set_timer(id, self.now.monotonic + delay);
+            if let Err(RequestError::NotAdmitted { retry_after, .. }) = result
+                && let Some(ticket) = &pending.ticket
+            {
+                delay = delay.max(retry_after.min(MAX_REDIRECT_DELAY));
+                requests
+                    .credits
+                    .lock_table()
+                    .pause_flow(ticket, now + delay);
+            }
+            requests.set_timer(id, now + delay);
         }
     }
 
@@ -270,7 +289,7 @@ impl Context {
                 pending.destination = Destination::Leader(get_group_id(heir));
                 requests.by_group.insert((get_group_id(heir), id));
             }
-            Err(error) => requests.complete_request(id, Err(error)),
+            Err(error) => requests.complete_request(self.now.monotonic, id, Err(error)),
         }
     }
 
@@ -279,7 +298,7 @@ impl Context {
         if (requests.pending.get(&id))
             .is_some_and(|pending| pending.lease_end_time <= self.now.monotonic)
         {
-            return requests.complete_request(id, Err(RequestError::Timeout));
+            return requests.complete_request(self.now.monotonic, id, Err(RequestError::Timeout));
         }
         self.follow_removal(id);
         let Some(mut pending) = self.outbound_requests.pending.remove(&id) else {

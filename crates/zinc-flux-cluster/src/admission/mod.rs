@@ -1,0 +1,64 @@
+//! Limits the commands that wait in a node, and the time that they take from its other work.
+//!
+//! Invariant: a submitter gets `NotAdmitted` only for a request that this node has neither sent nor
+//! dispatched, so no copy of it exists. When a leader's queue refuses a request, the origin keeps it
+//! and sends it again. Nothing here depends on how commands are encoded. See `journal/overload.md`.
+
+mod credits;
+mod slices;
+
+use std::time::Duration;
+
+pub use credits::SharedCredits;
+pub(crate) use credits::{CreditTable, Ticket};
+pub(crate) use slices::SliceScheduler;
+use zinc_flux_ledger::{AssetSelection, Command, Operation};
+
+/// The cost of a request, besides that of its commands.
+pub(crate) const REQUEST_COST: usize = 1024;
+const COMMAND_COST: usize = 512;
+const OPERATION_COST: usize = 256;
+const ASSET_COST: usize = 192;
+
+/// The sizes that admission uses, in units of [`estimate_command_cost`]. Simulations shrink them, so
+/// that a few commands overload a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdmissionConfig {
+    /// The work on commands that one call of `process` begins.
+    pub slice_cost: usize,
+    /// The shortest time between two slices of a backlog.
+    pub min_slice_interval: Duration,
+    /// What a caller may have waiting for one region, however slowly that answers.
+    pub min_credit: usize,
+    /// What all callers together may have unanswered, and again queued at this node's leaders.
+    pub max_total_cost: usize,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            slice_cost: 256 << 10,
+            min_slice_interval: Duration::from_micros(50),
+            min_credit: 8 << 20,
+            max_total_cost: 64 << 20,
+        }
+    }
+}
+
+/// Returns the cost of `command`. A unit is about 2 ns of a leader's time, and at most a byte of memory.
+pub fn estimate_command_cost(command: &Command) -> usize {
+    let estimate_assets =
+        |assets: &AssetSelection| (assets.amounts.len() + assets.entries.len()) * ASSET_COST;
+    let costs = command.operations.iter().map(|operation| match operation {
+        Operation::Put { value, .. } => value.len(),
+        Operation::Transfer { assets, .. } => estimate_assets(assets),
+        Operation::Offer { terms, .. } => {
+            estimate_assets(&terms.give) + estimate_assets(&terms.take)
+        }
+        _ => 0,
+    });
+    COMMAND_COST + command.operations.len() * OPERATION_COST + costs.sum::<usize>()
+}
+
+const _: () = assert!(size_of::<Command>() <= COMMAND_COST);
+const _: () = assert!(size_of::<Operation>() <= OPERATION_COST);

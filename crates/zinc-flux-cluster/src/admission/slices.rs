@@ -1,0 +1,181 @@
+//! Divides a node's work on commands into slices, so that no call into the node takes long.
+//!
+//! Each call has a budget. A region that finds it spent waits for a turn in a later slice, behind the
+//! regions that already wait. A region without a backlog thus precedes those with one.
+//!
+//! Invariant: while a region waits, the node has a timer, and ticks postpone that by at most
+//! `MAX_SLICE_INTERVAL`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use zinc_flux_ledger::RegionId;
+
+use super::AdmissionConfig;
+
+/// No slice begins for this long after a tick has, so that short ticks never wait for one.
+const OPEN_TICK_PAUSE: Duration = Duration::from_millis(1);
+/// No slice begins for this long after a tick has ended, because the next one may follow.
+const CLOSED_TICK_PAUSE: Duration = Duration::from_micros(100);
+const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(2);
+/// Committed records precede new commands, but leave them this fraction of a slice, inverted.
+const EXECUTION_SHARE_DIVISOR: isize = 4;
+
+/// Regions in the order of their turns, each at most once.
+#[derive(Default)]
+struct TurnQueue {
+    order: VecDeque<RegionId>,
+    regions: FxHashSet<RegionId>,
+}
+
+impl TurnQueue {
+    fn push_region(&mut self, region: RegionId) {
+        if self.regions.insert(region) {
+            self.order.push_back(region);
+        }
+    }
+
+    fn pop_region(&mut self) -> Option<RegionId> {
+        (self.order.pop_front()).inspect(|region| _ = self.regions.remove(region))
+    }
+}
+
+pub(crate) struct SliceScheduler {
+    slice_cost: isize,
+    min_interval: Duration,
+    /// It is negative after a step that was larger than the rest.
+    budget: isize,
+    /// Whether the current call serves the waiting regions, and whether one has executed in it.
+    is_slice_open: bool,
+    has_executed: bool,
+    slice_time: Duration,
+    pause_end_time: Duration,
+    applying_regions: TurnQueue,
+    executing_regions: TurnQueue,
+}
+
+impl SliceScheduler {
+    pub fn new(config: &AdmissionConfig) -> Self {
+        Self {
+            slice_cost: config.slice_cost as isize,
+            min_interval: config.min_slice_interval,
+            budget: 0,
+            is_slice_open: false,
+            has_executed: false,
+            slice_time: Duration::ZERO,
+            pause_end_time: Duration::ZERO,
+            applying_regions: TurnQueue::default(),
+            executing_regions: TurnQueue::default(),
+        }
+    }
+
+    /// Renews the budget for a call of `process`, which is a slice if one is due.
+    pub fn begin_call(&mut self, now: Duration) {
+        (self.budget, self.has_executed) = (self.slice_cost, false);
+        self.is_slice_open = self.get_next_timeout().is_some_and(|time| time <= now);
+        if self.is_slice_open || !self.has_backlog() {
+            self.slice_time = now;
+        }
+    }
+
+    /// Renews the budget for the commands that join a tick.
+    pub fn begin_tick(&mut self, now: Duration) {
+        (self.budget, self.pause_end_time) = (self.slice_cost, now + OPEN_TICK_PAUSE);
+    }
+
+    pub fn end_tick(&mut self, now: Duration) {
+        self.pause_end_time = now + CLOSED_TICK_PAUSE;
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.applying_regions.order.is_empty() || !self.executing_regions.order.is_empty()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let pause_end_time = self
+            .pause_end_time
+            .min(self.slice_time + MAX_SLICE_INTERVAL);
+        (self.has_backlog()).then(|| pause_end_time.max(self.slice_time + self.min_interval))
+    }
+
+    pub fn get_budget(&self) -> usize {
+        self.budget.max(0) as usize
+    }
+
+    pub fn charge_cost(&mut self, cost: usize) {
+        self.budget -= cost as isize;
+    }
+
+    /// Returns whether `region` may execute another request now.
+    pub fn may_execute(&self, region: RegionId) -> bool {
+        self.budget > 0 && !self.executing_regions.regions.contains(&region)
+    }
+
+    /// Gives `region` a later turn to execute its queued requests.
+    pub fn postpone_execution(&mut self, region: RegionId) {
+        self.executing_regions.push_region(region);
+    }
+
+    /// Gives `region` a later turn to apply its committed records.
+    pub fn postpone_apply(&mut self, region: RegionId) {
+        self.applying_regions.push_region(region);
+    }
+
+    /// Removes the next region that may apply records in this slice.
+    pub fn poll_applying_region(&mut self) -> Option<RegionId> {
+        (self.is_slice_open && self.budget > 0).then(|| self.applying_regions.pop_region())?
+    }
+
+    /// Removes the next region that may execute requests in this slice.
+    pub fn poll_executing_region(&mut self) -> Option<RegionId> {
+        if !self.is_slice_open || self.executing_regions.order.is_empty() {
+            return None;
+        }
+        if !std::mem::replace(&mut self.has_executed, true) {
+            self.budget = self.budget.max(self.slice_cost / EXECUTION_SHARE_DIVISOR);
+        }
+        (self.budget > 0).then(|| self.executing_regions.pop_region())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Duration = Duration::from_secs(1);
+
+    fn create_backlog(region_count: u32) -> SliceScheduler {
+        let mut slices = SliceScheduler::new(&AdmissionConfig::default());
+        slices.begin_call(START);
+        (0..region_count).for_each(|region| slices.postpone_execution(RegionId(region)));
+        slices
+    }
+
+    #[test]
+    fn waiting_regions_take_turns_and_others_precede_them() {
+        let mut slices = create_backlog(3);
+        let turns = [(); 5].map(|()| {
+            slices.begin_call(slices.get_next_timeout().unwrap());
+            assert!(slices.may_execute(RegionId(3)) && !slices.may_execute(RegionId(0)));
+            let region = slices.poll_executing_region().unwrap();
+            slices.charge_cost(slices.get_budget());
+            slices.postpone_execution(region);
+            assert_eq!(slices.poll_executing_region(), None);
+            region.0
+        });
+        assert_eq!(turns, [0, 1, 2, 0, 1]);
+    }
+
+    #[test]
+    fn continuous_ticks_postpone_slices_without_starving_them() {
+        let mut slices = create_backlog(100);
+        let slice_times_ms = (1..=12).filter_map(|step| {
+            let now = START + step * OPEN_TICK_PAUSE / 2;
+            slices.begin_tick(now);
+            slices.begin_call(now);
+            (slices.poll_executing_region()).map(|_| (now - START).as_millis())
+        });
+        assert_eq!(Vec::from_iter(slice_times_ms), [2, 4, 6]);
+    }
+}
