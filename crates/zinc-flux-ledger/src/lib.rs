@@ -25,6 +25,7 @@ mod leader;
 pub mod limits;
 mod quantity;
 mod record;
+pub mod salvage;
 mod sign;
 mod state;
 mod state_entry;

@@ -145,7 +145,7 @@ impl CutReport {
     }
 
     /// Returns the units sent and applied over all present and former links.
-    pub(super) fn sum_link_totals(&self) -> RetiredTotals {
+    pub(crate) fn sum_link_totals(&self) -> RetiredTotals {
         let mut totals = self.topology.retired_totals.clone();
         self.outbound
             .iter()

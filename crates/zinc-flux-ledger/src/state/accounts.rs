@@ -309,7 +309,7 @@ impl AccountStore {
     }
 
     /// Inserts `account`, or with `None` removes the one with `account_id`. Returns the previous one.
-    pub(super) fn replace_account(
+    pub fn replace_account(
         &mut self,
         account_id: AccountId,
         account: Option<Account>,

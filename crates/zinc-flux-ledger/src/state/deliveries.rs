@@ -269,6 +269,14 @@ impl Deliveries {
         while self.remove_delivery(stream, pop_applied).is_some() {}
     }
 
+    /// Drops the deliveries of `stream` that have one of `sequences`. They still count as sent.
+    pub fn remove_deliveries(&mut self, stream: StreamId, sequences: &BTreeSet<u64>) {
+        if let Some(queue) = self.outbox.get_mut(&stream) {
+            (queue.deliveries).retain(|delivery| !sequences.contains(&delivery.id.sequence));
+            self.recount_bytes();
+        }
+    }
+
     fn remove_delivery(
         &mut self,
         stream: StreamId,

@@ -236,7 +236,7 @@ impl RegionState {
         }
     }
 
-    fn list_parcel_accounts(&self) -> BTreeSet<AccountId> {
+    pub(crate) fn list_parcel_accounts(&self) -> BTreeSet<AccountId> {
         let parcels = self.links.iter().flat_map(|link| &link.parcels);
         let delivered_accounts =
             (self.deliveries.list_pending()).filter_map(|delivery| match delivery.payload {

@@ -137,6 +137,14 @@ impl RegionState {
         record.into()
     }
 
+    /// Makes the next leader renumber the commands and state entries of the records after this state.
+    pub(crate) fn mark_tail_start(&mut self) {
+        self.set_tail_start(HistoryPosition {
+            sequence: self.command_count,
+            state_version: self.accounts.state_version,
+        });
+    }
+
     /// Keeps the earlier position if a second recovery precedes the skip of the first.
     pub(super) fn set_tail_start(&mut self, position: HistoryPosition) {
         let start = self.history.tail_start.get_or_insert(position);

@@ -258,6 +258,11 @@ impl Link {
         self.bounds_at_send.push(bound);
     }
 
+    pub fn recount_parcel_bytes(&mut self) {
+        let accounts = self.parcels.iter().map(|parcel| &parcel.account);
+        self.parcel_bytes = accounts.map(measure_parcel).sum();
+    }
+
     pub fn has_parcel_capacity(&self, account: &Account) -> bool {
         self.parcels.is_empty()
             || (self.parcels.len() < MAX_PARCEL_COUNT
@@ -330,5 +335,19 @@ impl Link {
         if direction == Direction::Outbound {
             row.escrow -= sum as u64;
         }
+    }
+}
+
+impl super::RegionState {
+    /// Iterates over the neighbors on whose border this region has halted a link.
+    pub fn list_halted_peers(&self) -> impl Iterator<Item = RegionId> {
+        let links = self.links.iter();
+        (links.filter(|link| {
+            link.outbound
+                .halt_cause
+                .or(link.inbound.halt_cause)
+                .is_some()
+        }))
+        .map(|link| link.peer)
     }
 }

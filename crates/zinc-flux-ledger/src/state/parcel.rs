@@ -125,7 +125,7 @@ impl RegionState {
     }
 
     /// Credits `account`, whose sender had `state_version`. A refusal changes nothing.
-    pub(super) fn credit_account(
+    pub(crate) fn credit_account(
         &mut self,
         account_id: AccountId,
         account: &Account,
