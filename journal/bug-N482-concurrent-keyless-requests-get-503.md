@@ -12,3 +12,5 @@ abandoned request can undo a later change, whereas this one can be repeated. Req
 **Test.** `http::probe::tests::a_request_can_make_eight_attempts` is expected to fail.
 
 On a busier machine, 15 of 160 requests of 40 Node.js callers got 503.
+
+**Closed in 0.4.0.** A request without a key now gets 400, so the probe and its test are gone; see [S2](bug-S2-abandoned-requests-undo-changes.md).

@@ -55,3 +55,9 @@ task, which the test's thread blocked while it started the other nodes. The call
 for 2 s more failed 16 of 16 runs. The test now closes the socket itself and waits for the node's end of it, and passed 400 of 400 runs under load.
 A review found that this version also passed if the server ignored the end of the connection, because it then waited for the 503. The test now
 requires an attempt that ends without an answer. With `half_close(true)` in the server it failed 3 of 3 runs, and the first version 1 of 3.
+
+**Closed in 0.4.0.** The argument above shows that only the caller can fix it, so a request with neither a key nor a revision now gets 400.
+That breaks programs which sent none, and the changelog has their upgrade step. The read of a revision, its backoff, the probe and the
+shared socket are gone, about 450 lines, and with them the lock on each read and write of a connection. The six tests of requests without
+a key and the expected failure became `http::retries::change_with_neither_a_key_nor_a_revision_gets_400`. A rebuild of the registry
+still takes no key: a late one delays new accounts, and undoes nothing.

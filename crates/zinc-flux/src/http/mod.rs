@@ -10,14 +10,12 @@ mod dashboard;
 mod endpoints;
 mod limits;
 mod operations;
-mod probe;
 mod problem;
 mod registry;
 mod request_metrics;
 mod router;
 mod server;
 mod session;
-mod socket;
 mod stream;
 mod token_refresh;
 

@@ -22,10 +22,8 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, ConnectionTable};
-use super::probe::CallerProbe;
 use super::router::build_router;
 use super::session::{ServerState, Session};
-use super::socket::{SharedSocket, SocketMonitor};
 use super::stream::{ClientSocket, CommandStreams};
 use crate::NodeHandle;
 use crate::listener::Listener;
@@ -147,15 +145,13 @@ impl Acceptor {
         }
     }
 
-    async fn serve_connection(&self, stream: TcpStream, connection: Connection) -> io::Result<()> {
+    async fn serve_connection(&self, mut tcp: TcpStream, connection: Connection) -> io::Result<()> {
         let io_timeout = self.server.limits.get_io_timeout();
-        stream.set_nodelay(true)?;
+        tcp.set_nodelay(true)?;
         // A vanished client accepts writes until its send buffer is full, which takes a change
         // stream longer than the system's 15 minutes of retransmissions.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(io_timeout))?;
-        let mut tcp = SharedSocket::new(stream);
-        let monitor = tcp.create_monitor();
+        socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(io_timeout))?;
         let mut stream = TimeoutWriter::new(&mut tcp);
         stream.set_timeout(Some(io_timeout));
         let stream = Box::pin(stream);
@@ -164,18 +160,13 @@ impl Acceptor {
             let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
             let mut stream =
                 timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
-            let upgrade = self
-                .serve_requests(&mut stream, connection, monitor)
-                .await?;
+            let upgrade = self.serve_requests(&mut stream, connection).await?;
             (upgrade, Some(stream.into_inner().1))
         } else {
-            (
-                self.serve_requests(stream, connection, monitor).await?,
-                None,
-            )
+            (self.serve_requests(stream, connection).await?, None)
         };
         if let Some((session, mut input)) = upgrade {
-            let socket = ClientSocket::new(tcp.into_stream(), tls, &mut input)?;
+            let socket = ClientSocket::new(tcp, tls, &mut input)?;
             self.streams.serve_stream(session, socket, input).await;
         }
         Ok(())
@@ -185,15 +176,12 @@ impl Acceptor {
     /// the input that followed it.
     async fn serve_requests(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Connection,
-        monitor: SocketMonitor,
     ) -> io::Result<Option<(Session, Vec<u8>)>> {
-        let (mut stream, probe) = CallerProbe::attach_to_stream(stream, monitor);
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
-            request.extensions_mut().insert(probe.clone());
             router.call(request)
         });
         let mut http = http1::Builder::new()

@@ -13,7 +13,6 @@ use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Respons
 use zinc_flux_ledger::RegionId;
 
 use super::limits::{BodyReservation, HttpLimits, Quota, RateLimiter, RequestQuota};
-use super::probe::CallerProbe;
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
@@ -94,7 +93,6 @@ pub(super) struct Session {
     token_hash: [u8; 32],
     /// Whether this node may have missed the revocation of the token.
     is_token_unconfirmed: bool,
-    probe: CallerProbe,
 }
 
 impl Session {
@@ -108,31 +106,23 @@ impl Session {
             .ok_or_else(|| {
                 create_authentication_error("the header `Authorization: Bearer TOKEN` is required")
             })?;
-        let probe: &CallerProbe = request
-            .extensions
-            .get()
-            .expect("the server adds a CallerProbe");
         let token_hash = hash_secret(secret.trim());
-        match Self::authenticate_token(server.clone(), token_hash, probe.clone()) {
+        match Self::authenticate_token(server.clone(), token_hash) {
             Err(error) if error.0.status == StatusCode::UNAUTHORIZED => {
                 server.token_refresher.refresh_tokens(&server.node).await?;
-                Self::authenticate_token(server, token_hash, probe.clone())
+                Self::authenticate_token(server, token_hash)
             }
             result => result,
         }
     }
 
     pub fn renew_authentication(&mut self) -> ApiResult<()> {
-        *self = Self::authenticate_token(self.server.clone(), self.token_hash, self.probe.clone())?;
+        *self = Self::authenticate_token(self.server.clone(), self.token_hash)?;
         Ok(())
     }
 
     /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.
-    fn authenticate_token(
-        server: Arc<ServerState>,
-        token_hash: [u8; 32],
-        probe: CallerProbe,
-    ) -> ApiResult<Self> {
+    fn authenticate_token(server: Arc<ServerState>, token_hash: [u8; 32]) -> ApiResult<Self> {
         let now = server.node.get_time().monotonic;
         let (view, access_status) = server
             .node
@@ -168,14 +158,6 @@ impl Session {
             scopes,
             token_hash,
             is_token_unconfirmed: !is_bootstrap_token && access_status == AccessStatus::Unconfirmed,
-            probe,
-        })
-    }
-
-    /// Fails if the caller has closed its connection, or is unreachable and may have.
-    pub async fn require_open_connection(&self) -> ApiResult<()> {
-        self.probe.confirm_open_socket().await.map_err(|error| {
-            ApiError::from_unavailable(format!("a change without a key was not submitted: {error}"))
         })
     }
 

@@ -13,7 +13,7 @@ use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Request
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, TickRate};
 
-use super::keyed::{RevisionQuery, format_revision, read_directory_revision};
+use super::keyed::{RevisionQuery, format_revision};
 use super::status::encode_node_state;
 use super::{
     ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, encode_nodes,
@@ -188,10 +188,6 @@ pub async fn scan_registry(
     Extension(session): Extension<Session>,
     JsonBody(body): JsonBody<ScanRequest>,
 ) -> ApiResult<NoContent> {
-    if body.rebuild {
-        // This ends a request whose caller has left. A late scan without a rebuild changes nothing.
-        read_directory_revision(&session).await?;
-    }
     let request = Request::ScanRegistry {
         is_rebuild: body.rebuild,
     };
@@ -253,7 +249,9 @@ pub async fn reconcile_link(
         peer: RegionId(peer),
         is_dry_run: body.dry_run,
     };
-    let (revision, response) = query.send_reconciliation(&session, region, request).await?;
+    let (revision, response) = query
+        .send_reconciliation(&session, region, request, body.dry_run)
+        .await?;
     expect_response!(RegionResponse::Reconciliation(report) = response);
     let discrepancies = report
         .discrepancies

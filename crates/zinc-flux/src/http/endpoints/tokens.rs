@@ -106,7 +106,7 @@ pub struct TokenQuery {
     /// The token's name.
     name: String,
     /// A UUIDv7 that every attempt repeats. At most one of them takes effect.
-    #[param(value_type = Option<String>)]
+    #[param(value_type = String)]
     key: Option<CommandKey>,
 }
 

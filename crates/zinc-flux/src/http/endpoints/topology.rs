@@ -52,6 +52,7 @@ pub async fn change_topology(
     Query(query): Query<KeyQuery>,
     JsonBody(change): JsonBody<TopologyChange>,
 ) -> JsonResult<ChangeProgress> {
+    let CommandKey(key) = query.require_key()?;
     if matches!(change, TopologyChange::Add { .. }) {
         // The contents may name a quantity that this node has not received yet.
         session.refresh_view().await?;
@@ -68,15 +69,13 @@ pub async fn change_topology(
         }
         Err(error) => Err((None, ControlError::Invalid(error.0.detail))),
     };
-    let build_request = |CommandKey(key)| {
-        let request = match checked_change {
-            Ok(change) => ControlRequest::ChangeTopology { key, change },
-            // Only the directory knows whether another attempt was accepted, and can exclude a later one.
-            Err((change, error)) => ControlRequest::RefuseTopologyChange { key, change, error },
-        };
-        ControlRequest::WithChecksum(checksum, request.into())
+    let request = match checked_change {
+        Ok(change) => ControlRequest::ChangeTopology { key, change },
+        // Only the directory knows whether another attempt was accepted, and can exclude a later one.
+        Err((change, error)) => ControlRequest::RefuseTopologyChange { key, change, error },
     };
-    encode_progress(query.send_to_directory(&session, build_request).await?)
+    let request = ControlRequest::WithChecksum(checksum, request.into());
+    encode_progress(session.call_control(request).await?)
 }
 
 fn decode_change(

@@ -354,11 +354,18 @@ async fn hashed_bootstrap_token_accepts_the_token_and_not_the_hash() {
 
 const GATEWAY_SECRET: &str = "0123456789abcdef0123456789abcdef";
 
+fn build_token_path() -> String {
+    format!(
+        "/v1/tokens?key={}",
+        zinc_flux_client::generate_command_key()
+    )
+}
+
 /// Replaces the token `gateway` with one that has the same secret and only `scope`.
 async fn replace_gateway_token(cluster: &HttpCluster, scope: &str) {
     cluster.client.revoke_token("gateway").await.unwrap();
     let token = json!({"name": "gateway", "secret": GATEWAY_SECRET, "scopes": [scope]});
-    let request = (cluster.build_anonymous_request(Method::POST, "/v1/tokens"))
+    let request = (cluster.build_anonymous_request(Method::POST, &build_token_path()))
         .bearer_auth(cluster.get_http_config().bootstrap_token.as_ref().unwrap());
     assert_eq!(fetch_json(request.body(token.to_string())).await.0, 204);
 }
@@ -371,7 +378,8 @@ async fn token_is_checked_again_after_a_delayed_body() {
     let headers = format!("Content-Length: {}\r\nExpect: 100-continue", body.len());
     for expected_status in [401, 403] {
         replace_gateway_token(&cluster, "admin").await;
-        let mut stream = send_head(&cluster, "POST /v1/tokens", &headers).await;
+        let request_line = format!("POST {}", build_token_path());
+        let mut stream = send_head(&cluster, &request_line, &headers).await;
         assert_eq!(read_status(&mut stream).await, Some(100));
         stream
             .read_exact(&mut [0; " Continue\r\n\r\n".len()])
@@ -415,7 +423,11 @@ async fn a_secret_belongs_to_one_token() {
     let secret = create_token(&cluster, "gateway", &[Scope::Command]).await;
     let post_token = |name, secret: &str, scope| {
         let body = json!({"name": name, "secret": secret, "scopes": [scope]}).to_string();
-        fetch_json(cluster.build_request(Method::POST, "/v1/tokens").body(body))
+        fetch_json(
+            cluster
+                .build_request(Method::POST, &build_token_path())
+                .body(body),
+        )
     };
     let response = post_token("viewer", &secret, "read").await;
     assert_problem(&response, 409, "token \"gateway\" has this secret");

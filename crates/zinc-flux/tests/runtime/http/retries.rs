@@ -1,17 +1,15 @@
 //! A final answer covers every attempt of a request, and a node that cannot give one answers 503.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use zinc_flux::{Node, RegionId};
 use zinc_flux_client::api::{NodeState, Scope};
 use zinc_flux_client::{Client, ClientConfig, generate_command_key};
 
-use super::limits::{read_status, send_head};
 use super::{HttpCluster, assert_problem, fetch_json, poll_until};
 
 /// A request with its own key.
@@ -75,132 +73,66 @@ async fn late_attempts_with_a_key_change_no_token() {
 }
 
 #[tokio::test]
-async fn abandoned_attempt_without_a_key_is_not_submitted() {
-    let mut cluster = HttpCluster::start(3);
-    let client = cluster.client.clone();
-    client.create_token("shop", &[Scope::Read]).await.unwrap();
-    cluster.nodes.truncate(1);
-    // An attempt is abandoned only if the node sees the end of the connection before it answers.
-    poll_until(async || {
-        let mut stream = send_head(&cluster, "DELETE /v1/tokens?name=shop", "Host: node").await;
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        stream.shutdown().await.unwrap();
-        let status = read_status(&mut stream).await;
-        assert!(matches!(status, None | Some(503)), "{status:?}");
-        status.is_none()
-    })
-    .await;
-    for config in &cluster.configs[1..] {
-        cluster.nodes.push(Node::start(config.clone()).unwrap());
-    }
-    // The node forwards its requests to the directory in order.
-    poll_until(async || cluster.get_json("/v1/topology").await.0 == 200).await;
-    client.create_token("bank", &[Scope::Read]).await.unwrap();
-    poll_until(async || client.list_tokens().await.unwrap().len() == 2).await;
-}
-
-/// A socket filter drops the node's packets, and the open socket sends no closure, as in a partition.
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn attempt_without_a_key_is_not_submitted_while_its_caller_is_unreachable() {
-    const BPF_RETURN_CONSTANT: u16 = 6;
+async fn change_with_neither_a_key_nor_a_revision_gets_400() {
     let cluster = HttpCluster::start(1);
     let client = &cluster.client;
     client.create_token("shop", &[Scope::Read]).await.unwrap();
-    let address = cluster.get_http_config().listen_address;
-    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
-    let filter = [socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)];
-    (socket2::SockRef::from(&stream).attach_filter(&filter)).unwrap();
-    let token = &cluster.client_config.token;
-    let request =
-        format!("DELETE /v1/tokens?name=shop HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
-    stream.write_all(request.as_bytes()).await.unwrap();
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
-
-    // The caller has given up, and repeats the revocation and then reuses the name.
-    client.revoke_token("shop").await.unwrap();
-    client.create_token("shop", &[Scope::Read]).await.unwrap();
-    // The partition ends, and the caller's closure reaches the node.
-    socket2::SockRef::from(&stream).detach_filter().unwrap();
-    drop(stream);
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
-}
-
-#[tokio::test]
-async fn concurrent_attempts_without_a_key_get_valid_responses() {
-    const TOKEN_COUNT: usize = 32;
-    let cluster = HttpCluster::start(1);
-    let requests = Vec::from_iter((0..TOKEN_COUNT).map(|index| {
-        let body = json!({"name": format!("shop{index}"), "secret": format!("{index:032}"), "scopes": ["read"]});
-        KeyedRequest(Method::POST, "/v1/tokens".into(), body)
-    }));
-    let answers = requests
-        .iter()
-        .map(|request| request.fetch_answer(&cluster));
-    for (status, body) in futures_util::future::join_all(answers).await {
-        assert_eq!(status, 204, "{body}");
-    }
-    let tokens = cluster.client.list_current_tokens().await.unwrap();
-    assert_eq!(tokens.len(), TOKEN_COUNT);
-}
-
-/// nginx and Node.js fail on a `100 Continue` that they have not requested.
-#[tokio::test]
-async fn concurrent_attempts_without_a_key_get_no_interim_response() {
-    const ATTEMPT_COUNT: usize = 64;
-    let cluster = HttpCluster::start(1);
-    let attempts = (0..ATTEMPT_COUNT).map(async |index| {
-        let body = json!({"name": format!("shop{index}"), "secret": format!("{index:032}"), "scopes": ["read"]}).to_string();
-        let header = format!("Content-Length: {}", body.len());
-        let mut stream = send_head(&cluster, "POST /v1/tokens", &header).await;
-        stream.write_all(body.as_bytes()).await.unwrap();
-        read_status(&mut stream).await.unwrap()
-    });
-    let mut statuses = BTreeSet::from_iter(futures_util::future::join_all(attempts).await);
-    statuses.remove(&503);
-    assert_eq!(statuses, [204].into());
-}
-
-/// The server does not read while it holds unparsed input, so only the socket shows the closure.
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn closure_that_the_server_has_not_read_ends_a_request_without_a_key() {
-    let cluster = HttpCluster::start(1);
-    let client = &cluster.client;
-    client.create_token("shop", &[Scope::Read]).await.unwrap();
-    for (request_line, body) in [
-        ("DELETE /v1/tokens?name=shop", ""),
-        ("PUT /v1/regions/0/tick-rate", r#"{"tick_hz":3}"#),
+    let token = json!({"name": "bank", "secret": "s".repeat(32), "scopes": ["read"]});
+    let quantity = json!({"name": "mana", "scale": "1", "escrow_bound": "1000"});
+    let changes = [
+        (Method::DELETE, "tokens?name=shop", json!({})),
+        (Method::POST, "tokens", token),
+        (Method::POST, "quantities", quantity),
         (
-            "POST /v1/regions/0/links/1/reconcile",
-            r#"{"dry_run":false}"#,
+            Method::POST,
+            "topology/changes",
+            json!({"close_border": [0, 1]}),
         ),
-        ("POST /v1/registry/scan", r#"{"rebuild":true}"#),
-        (
-            "POST /v1/regions/0/lost-offers",
-            r#"{"account":"1","offer":"1","to_account":"2"}"#,
-        ),
-    ] {
-        let address = cluster.get_http_config().listen_address;
-        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
-        let (token, length) = (&cluster.client_config.token, body.len());
-        let request = format!(
-            "{request_line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}\r\n"
-        );
-        // The request and the closure leave in one segment.
-        let socket = socket2::SockRef::from(&stream);
-        socket.set_tcp_cork(true).unwrap();
-        stream.write_all(request.as_bytes()).await.unwrap();
-        stream.shutdown().await.unwrap();
-        let status = read_status(&mut stream).await;
-        assert!(
-            matches!(status, None | Some(503)),
-            "{request_line}: {status:?}"
+        (Method::PUT, "nodes/0/state", json!({"state": "active"})),
+        (Method::PUT, "regions/0/placement", json!({"nodes": [0]})),
+        (Method::PUT, "regions/0/tick-rate", json!({"tick_hz": 3})),
+        (Method::POST, "regions/0/resume", json!({})),
+    ];
+    let repairs = [
+        "regions/0/recover",
+        "directory/recover",
+        "registry/shards/0/recover",
+    ];
+    let requests =
+        (changes.map(|change| (change, "key_required")).into_iter()).chain(repairs.map(|path| {
+            (
+                (Method::POST, path, json!({"dry_run": false})),
+                "revision_required",
+            )
+        }));
+    for ((method, path, body), expected_code) in requests {
+        let request = KeyedRequest(method, format!("/v1/{path}"), body);
+        let (status, problem) = request.fetch_answer(&cluster).await;
+        assert_eq!(
+            (status, &problem["code"]),
+            (400, &json!(expected_code)),
+            "{path}: {problem}"
         );
     }
-    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
+    assert_eq!(client.list_current_tokens().await.unwrap()[0].name, "shop");
+    assert_eq!(client.get_topology().await.unwrap().version, 0);
+}
+
+#[tokio::test]
+async fn openapi_requires_every_key() {
+    let cluster = HttpCluster::start(1);
+    let (_, document) = cluster.get_json("/openapi.json").await;
+    let operations = (document["paths"].as_object().unwrap().iter())
+        .filter(|(path, _)| !path.ends_with("/regions/{region}/state"))
+        .flat_map(|(_, methods)| methods.as_object().unwrap().values());
+    let parameters = operations.filter_map(|operation| operation["parameters"].as_array());
+    let keys = Vec::from_iter(
+        parameters
+            .flatten()
+            .filter(|parameter| parameter["name"] == "key"),
+    );
+    assert!(keys.len() >= 8, "{keys:?}");
+    assert!(keys.iter().all(|key| key["required"] == true), "{keys:?}");
 }
 
 #[tokio::test]
@@ -357,24 +289,6 @@ async fn key_of_another_change_gets_409_although_a_quantity_is_unknown() {
     }
 }
 
-/// The node receives the same requests as from a caller who revokes the new token.
-#[tokio::test]
-#[should_panic(expected = "the late attempt revoked the new token")]
-async fn attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change() {
-    let cluster = HttpCluster::start(1);
-    let revocation = KeyedRequest(Method::DELETE, "/v1/tokens?name=shop".into(), json!({}));
-    let delayed_attempt = revocation.fetch_answer(&cluster);
-    assert_eq!(revocation.fetch_answer(&cluster).await.0, 204);
-    cluster
-        .client
-        .create_token("shop", &[Scope::Read])
-        .await
-        .unwrap();
-    delayed_attempt.await;
-    let tokens = cluster.client.list_current_tokens().await.unwrap();
-    assert_eq!(tokens.len(), 1, "the late attempt revoked the new token");
-}
-
 #[tokio::test]
 async fn repair_runs_only_for_the_revision_of_its_dry_run() {
     let mut cluster = HttpCluster::start(3);
@@ -417,8 +331,8 @@ async fn reconciliation_of_deliveries_outdates_the_revision_of_its_dry_run() {
     };
     let (status, report) = post("", json!({"dry_run": true})).await;
     assert_eq!(status, 200, "{report}");
-    assert_eq!(post("", Value::Null).await.0, 200);
     let query = format!("?revision={}", report["revision"].as_str().unwrap());
+    assert_eq!(post(&query, Value::Null).await.0, 200);
     assert_problem(
         &post(&query, json!({})).await,
         409,
