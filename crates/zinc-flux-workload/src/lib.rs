@@ -23,6 +23,7 @@ mod players;
 mod pools;
 mod random;
 pub mod report;
+pub mod rewind;
 mod tick_schedule;
 
 pub use check::{Checker, Correctness};

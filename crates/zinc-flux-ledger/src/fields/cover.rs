@@ -190,3 +190,85 @@ fn debit_pool(pool: &mut Pool, sum: i128) -> Result<(), CoverError> {
     pool.source_units = remaining_units.ok_or(CoverError::InvalidSum { sum, source_units })?;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::encoding::encode_sparse_cells;
+    use super::*;
+    use crate::record::write_cover_header;
+    use crate::sign::Sign;
+    use crate::{
+        CheckpointMode, FORMAT_VERSION, QuantityDefinition, RegionContents, RegionDefinition,
+        RegionId, RegionState, TickRate,
+    };
+
+    /// Applies a cover to cells that had 10 units each at the checkpoint. Since then, cell 0 was
+    /// debited by 15 and cell 1 credited by 8, cell 2 got a deposit of 8, and the pool 2 units.
+    fn apply_moves(checkpoint_mode: CheckpointMode, moves: &[(u32, i64)]) -> Option<CoverError> {
+        let definition = RegionDefinition {
+            id: RegionId(0),
+            cell_count: 4,
+            tick_rate: TickRate::from_hz(1.0).unwrap(),
+            quantities: vec![QuantityDefinition {
+                checkpoint_mode,
+                ..QuantityDefinition::new("ore")
+            }],
+            links: Vec::new(),
+            host_parameters: Default::default(),
+        };
+        let contents = RegionContents {
+            columns: vec![vec![10; 4]],
+            ..RegionContents::default()
+        };
+        let mut state = RegionState::new(&definition, contents).unwrap();
+        let fields = &mut state.fields;
+        fields.write_cell((0, checkpoint_mode), 0, Sign::Debit, 15);
+        // Exact mode tracks no deposit, so this credit counts like a source.
+        fields.write_cell((0, CheckpointMode::Exact), 1, Sign::Credit, 8);
+        fields.write_cell((0, checkpoint_mode), 2, Sign::Credit, 8);
+        fields.add_to_pool(0, Sign::Credit, 2);
+        let mut state = RegionState::decode_snapshot(&state.encode_snapshot()).unwrap();
+        let mut record = vec![FORMAT_VERSION];
+        write_cover_header(0, &mut record);
+        let moves = moves.iter().map(|&(cell, units)| (cell, units as u64));
+        encode_sparse_cells(&Vec::from_iter(moves), &mut record);
+        match state.apply_record(1, &record).err()? {
+            RecordError::InvalidCover { error, .. } => Some(error),
+            error => panic!("{error}"),
+        }
+    }
+
+    #[test]
+    fn replica_refuses_each_kind_of_invalid_cover() {
+        let refuse_donor = |cell, amount, surplus| CoverError::InvalidDonor {
+            cell,
+            amount,
+            surplus,
+        };
+        let refuse_recipient = |cell, amount, value| CoverError::InvalidRecipient {
+            cell,
+            amount,
+            value,
+        };
+        let refuse_sum = |sum| CoverError::InvalidSum {
+            sum,
+            source_units: 2,
+        };
+        let cases: [(&[_], _); 9] = [
+            (&[(0, 5), (1, -5)], None),
+            (&[(0, 10), (1, -8)], None),
+            (&[(0, 9), (1, -9)], Some(refuse_donor(1, 9, 8))),
+            (&[(0, 5), (2, -5)], Some(refuse_donor(2, 5, 0))),
+            (&[(0, 5), (3, -5)], Some(refuse_donor(3, 5, 0))),
+            (&[(0, 4), (1, -4)], Some(refuse_recipient(0, 4, -5))),
+            (&[(1, -5), (3, 5)], Some(refuse_recipient(3, 5, 10))),
+            (&[(0, 11), (1, -8)], Some(refuse_sum(3))),
+            (&[(0, 5), (1, -6)], Some(refuse_sum(-1))),
+        ];
+        for (moves, expected_error) in cases {
+            assert_eq!(apply_moves(CheckpointMode::Covered, moves), expected_error);
+        }
+        let error = apply_moves(CheckpointMode::Exact, cases[0].0);
+        assert_eq!(error, Some(CoverError::ExactMode));
+    }
+}

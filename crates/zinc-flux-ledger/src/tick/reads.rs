@@ -192,6 +192,13 @@ impl OpenTick {
         })
     }
 
+    /// Returns the cumulative, wrapping `sent` counter of each cell pair.
+    pub fn get_sent_counters(&self, link: LinkId, quantity: QuantityId) -> &[u64] {
+        self.read_lanes(link, quantity, |link, quantity| {
+            link.get_lanes_or_zeros(crate::Direction::Outbound, quantity)
+        })
+    }
+
     fn get_halo_column(&self, link: LinkId, quantity: QuantityId) -> Option<&HaloColumn> {
         self.leader
             .links

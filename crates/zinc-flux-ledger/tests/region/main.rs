@@ -4,6 +4,7 @@ mod accounts;
 mod border_rule;
 mod checkpoints;
 mod commands;
+mod covers;
 mod cuts;
 mod decoders;
 mod deferred_records;
