@@ -11,6 +11,7 @@ mod command_traffic;
 mod config;
 mod context;
 pub mod control;
+mod delay_meter;
 mod error;
 mod event;
 mod histogram;

@@ -7,6 +7,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 
 use crate::context::Context;
+use crate::delay_meter::NodeDelays;
 use crate::message::RegionStatus;
 
 /// The region replicas of this node.
@@ -23,6 +24,10 @@ pub(crate) trait LocalRegions {
     fn build_recovery_record(&self, region: RegionId) -> Option<Bytes>;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
     fn get_epoch(&self, region: RegionId) -> u64;
+    /// Returns how late the node's ticks, timers and syncs are.
+    fn get_delays(&self, now: Duration) -> NodeDelays;
     /// Returns the tail of the time from a fast tick's due time to its commit.
-    fn get_tick_latency(&self, now: Duration) -> Option<Duration>;
+    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
+        Some(self.get_delays(now).tick?.sustained)
+    }
 }

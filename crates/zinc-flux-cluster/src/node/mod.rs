@@ -200,6 +200,7 @@ impl NodeCore {
     /// Records that `batch`, from [`take_write_batch`](Self::take_write_batch), is durable.
     pub fn handle_batch_synced(&mut self, now: Now, batch: WriteBatch) {
         self.context.set_time(now);
+        self.regions.delay_meters.finish_sync(now.monotonic);
         self.context
             .replication
             .handle_batch_synced(now.monotonic, batch);
@@ -209,6 +210,7 @@ impl NodeCore {
     /// backlog of commands it does one slice.
     pub fn process(&mut self, now: Now) {
         self.context.set_time(now);
+        self.regions.delay_meters.record_run(now.monotonic);
         if self.fatal_error.is_none() {
             self.fatal_error = self.run_until_idle().err();
         }
@@ -232,6 +234,9 @@ impl NodeCore {
             .flatten()
             .min()
             .filter(|_| self.fatal_error.is_none())
+            .inspect(|&time| {
+                (self.regions.delay_meters).expect_timer(self.context.now.monotonic, time)
+            })
     }
 
     /// Returns how long the driver may leave inbound frames unread, which is zero if commits are slow.
@@ -270,7 +275,9 @@ impl NodeCore {
 
     /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
     pub fn take_write_batch(&mut self, now: Now) -> Option<WriteBatch> {
-        self.context.replication.take_write_batch(now.monotonic)
+        let batch = self.context.replication.take_write_batch(now.monotonic)?;
+        self.regions.delay_meters.begin_sync(now.monotonic);
+        Some(batch)
     }
 
     /// Returns the `host:port` of `peer`, if the directory or the seed list has it.

@@ -22,8 +22,8 @@ use super::replica_set::ReplicaSet;
 use super::snapshot_jobs::{SnapshotJob, SnapshotUse};
 use super::takeover::{LargeRegions, MAX_VALUE_COUNT, count_values};
 use super::tick::{Checkout, Checkouts, RegionCheckout, RegionTick, SealedRegionTick, TickError};
-use super::tick_latency::TickLatency;
 use crate::context::Context;
+use crate::delay_meter::{DelayMeters, NodeDelays};
 use crate::error::{FatalError, PacketError};
 use crate::event::{CommitId, HostEventKind};
 use crate::local_regions::LocalRegions;
@@ -43,7 +43,7 @@ pub(crate) struct RegionHost {
     shared: SharedResources,
     checkouts: Checkouts,
     pub(crate) commit_latency: CommitLatency,
-    tick_latency: TickLatency,
+    pub delay_meters: DelayMeters,
     pub(crate) frame_clock: FrameClock,
     pub(crate) departure_reporter: DepartureReporter,
     large_regions: LargeRegions,
@@ -208,7 +208,7 @@ impl RegionHost {
         if let Some(start) = replica.tick_outcomes.get_unresolved_start() {
             self.commit_latency.record_sample(now - start.time);
             if let Some(lateness) = start.lateness {
-                (self.tick_latency).record_sample(now, now - start.time + lateness);
+                (self.delay_meters).record_tick(now, now - start.time + lateness);
             }
         }
         let is_busy = self.frame_clock.is_busy(now);
@@ -663,7 +663,7 @@ impl LocalRegions for RegionHost {
         self.get_state(region).map_or(0, RegionState::get_epoch)
     }
 
-    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
-        self.tick_latency.get_tail(now)
+    fn get_delays(&self, now: Duration) -> NodeDelays {
+        self.delay_meters.get_delays(now)
     }
 }

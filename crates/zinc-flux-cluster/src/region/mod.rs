@@ -32,7 +32,6 @@ mod snapshot_jobs;
 mod status;
 mod takeover;
 mod tick;
-mod tick_latency;
 mod tick_outcomes;
 mod view_gate;
 mod write_queue;
