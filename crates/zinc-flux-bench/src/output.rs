@@ -93,6 +93,10 @@ fn print_latency(output: &mut impl Write, name: &str, latency: Latency) -> io::R
 
 fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()> {
     let performance = &report.performance;
+    let worst_minute_p99_ms = match report.worst_minute_command_p99_ms {
+        f64::MAX => f64::INFINITY,
+        p99_ms => p99_ms,
+    };
     for (name, value, precision) in [
         ("transfers_per_s", performance.transfers_per_s, 0),
         ("commands_per_s", performance.commands_per_s, 0),
@@ -106,9 +110,20 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
             performance.unknown_command_count as f64,
             0,
         ),
+        (
+            "shed_command_count",
+            performance.shed_command_count as f64,
+            0,
+        ),
+        ("worst_minute_command_p99_ms", worst_minute_p99_ms, 1),
         ("cpu_cores", performance.cpu_cores, 3),
         ("generator_cpu_cores", performance.generator_cpu_cores, 3),
         ("client_cpu_cores", performance.client_cpu_cores, 3),
+        (
+            "max_generator_delay_ms",
+            performance.max_generator_delay_ms,
+            1,
+        ),
         (
             "on_time_tick_fraction",
             performance.on_time_tick_fraction,
@@ -134,6 +149,7 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
         ),
         ("messages_per_s", performance.messages_per_s, 0),
         ("failover_count", performance.failover_count as f64, 0),
+        ("leader_change_count", report.leader_change_count as f64, 0),
         ("max_node_rss_bytes", report.max_node_rss_bytes as f64, 0),
         (
             "max_node_connection_count",
@@ -147,6 +163,11 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
         ),
     ] {
         writeln!(output, "{name:<28}{value:.precision$}")?;
+    }
+    if let Some(hold_ms) = performance.max_lock_hold_ms {
+        let fraction = performance.long_lock_hold_fraction.unwrap_or(0.0);
+        writeln!(output, "{:<28}{hold_ms:.1}", "max_lock_hold_ms")?;
+        writeln!(output, "{:<28}{fraction:.5}", "long_lock_hold_fraction")?;
     }
     print_latency(output, "border_latency_ms", performance.border_latency_ms)?;
     print_latency(output, "apply_staleness_ms", performance.apply_staleness_ms)?;
@@ -168,6 +189,21 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
 
 fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
     print_performance(output, report)?;
+    for group in &report.quiet_groups {
+        writeln!(
+            output,
+            "quiet group {}: {} shed, {:.0}% on the crowded region's leader",
+            group.name,
+            group.shed_command_count,
+            group.shared_leader_fraction * 100.0
+        )?;
+        print_latency(output, "  command_latency_ms", group.command_latency_ms)?;
+        print_latency(
+            output,
+            "  burst_command_latency_ms",
+            group.burst_command_latency_ms,
+        )?;
+    }
     for fault in &report.faults {
         let restoration = fault
             .replica_restoration_ms

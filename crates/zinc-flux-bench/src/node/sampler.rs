@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use zinc_flux::NodeHandle;
 use zinc_flux_workload::GeneratorTimer;
-use zinc_flux_workload::history::{ResourceSample, to_microseconds};
+use zinc_flux_workload::history::{LONG_LOCK_HOLD, ResourceSample, to_microseconds};
 
 use crate::clock::{get_process_cpu_time, get_unix_time};
 
@@ -34,6 +34,7 @@ impl Sampler {
         let metrics = node.get_io_metrics();
         let core_metrics = node.inspect_core(|core| core.get_metrics());
         let data_directory = &node.get_config().data_dir;
+        let lock_holds = node.get_lock_holds();
         ResourceSample {
             node: node.get_config().node_id.0,
             process_id: self.process_id,
@@ -51,6 +52,11 @@ impl Sampler {
             data_directory_bytes: sum_file_sizes(data_directory, ""),
             quarantined_bytes: sum_file_sizes(data_directory, "corrupt-"),
             connection_count: metrics.connection_count,
+            max_lock_hold_us: to_microseconds(node.take_max_lock_hold()),
+            lock_hold_count: lock_holds.count_samples(),
+            long_lock_hold_count: (lock_holds.list_buckets())
+                .filter_map(|(bound, count)| (bound > LONG_LOCK_HOLD).then_some(count))
+                .sum(),
         }
     }
 }

@@ -92,7 +92,10 @@ impl Worker {
         let observation = self.generator.run_tick(&mut tick, term, due, timer)?;
         timer.measure_work(|| {
             self.output_buffer.clear();
-            encode_message(&Observation::Tick(observation), &mut self.output_buffer);
+            encode_message(
+                &Observation::Tick(observation.into()),
+                &mut self.output_buffer,
+            );
             self.shared.write_output(&self.output_buffer)
         });
         if let Err(error) = tick.commit() {

@@ -217,7 +217,8 @@ impl Auditor<'_> {
             )?)
         };
         let cut = tokio::task::spawn_blocking(summarize_snapshot).await??;
-        self.state.record_observations([Observation::Cut(cut)]);
+        self.state
+            .record_observations([Observation::Cut(cut.into())]);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Starts the HTTP clients of a host: its players and, on host 0, the auditor and the probes.
 //!
-//! Invariant: the players have threads of their own, so audits and exports never delay arrivals.
+//! Invariant: the players and each quiet group have threads of their own, so audits, exports and
+//! the bursts of other players never delay arrivals.
 
 use std::fs;
 use std::sync::Arc;
@@ -45,20 +46,42 @@ pub fn start_clients(
     thread::Builder::new()
         .name(PLAYER_THREAD_NAME.into())
         .spawn(move || {
-            if let Some(players) = HostPlayers::new(&state, clock).filter(|_| has_players) {
-                lower_thread_priority(&state);
-                run_client(&state, players.thread_count, async {
-                    let result = tokio::select! {
-                        result = players.run_clients(&state, config, clock) => result,
-                        result = sample_player_cpu(&state, clock) => result,
-                    };
-                    record_player_cpu(&state, clock);
-                    result
-                });
+            if has_players {
+                run_player_groups(&state, &config, clock);
             }
             state.are_local_players_done.store(true, Ordering::SeqCst);
         })?;
     Ok(())
+}
+
+fn run_player_groups(state: &Arc<RunState>, config: &ClientConfig, clock: RunClock) {
+    lower_thread_priority(state);
+    let run_group = |players: HostPlayers| {
+        let is_sampled = !players.is_quiet();
+        run_client(state, players.thread_count, async {
+            let result = tokio::select! {
+                result = players.run_clients(state, config.clone(), clock) => result,
+                result = sample_player_cpu(state, clock), if is_sampled => result,
+            };
+            if is_sampled {
+                record_player_cpu(state, clock);
+            }
+            result
+        });
+    };
+    thread::scope(|scope| {
+        for players in HostPlayers::create_groups(state, clock) {
+            let name = match players.is_quiet() {
+                true => "quiet-players",
+                false => PLAYER_THREAD_NAME,
+            };
+            let builder = thread::Builder::new().name(name.into());
+            if let Err(error) = builder.spawn_scoped(scope, || run_group(players)) {
+                let message = format!("cannot start a thread for the players: {error}");
+                state.record_observations([Observation::Error(message)]);
+            }
+        }
+    });
 }
 
 async fn sample_player_cpu<T>(state: &RunState, clock: RunClock) -> T {
@@ -87,6 +110,7 @@ fn record_player_cpu(state: &RunState, clock: RunClock) {
         host_index: state.host_index,
         cpu_us: cpu_times_ns.sum::<u64>() / 1000,
         time_us: to_microseconds(clock.get_time()),
+        max_delay_us: state.max_generator_delay_us.swap(0, Ordering::Relaxed),
     }]);
 }
 

@@ -3,16 +3,19 @@
 //! Invariant: a command's latency counts from its arrival, which never depends on a reply, and no
 //! reply is recorded after this returns.
 
+use std::iter;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep;
 use zinc_flux::{AssetSelection, Location, Operation, QuantityId};
 use zinc_flux_client::{Client, ClientConfig, api};
+use zinc_flux_workload::history::to_microseconds;
 use zinc_flux_workload::{Plan, PlayerOptions, PlayerRequest, Players};
 
 use super::progress::RunState;
@@ -24,40 +27,77 @@ const MAX_TASK_COMMANDS_PER_S: f64 = 50_000.0;
 /// A task that lags sends this many commands before it reads replies again.
 const MAX_BURST_COMMAND_COUNT: usize = 1024;
 
-/// The players of one host.
+/// The players of one host, or one of its quiet groups.
 pub struct HostPlayers {
     players: Players,
     client_count: usize,
     /// The number of threads that the players' highest rate needs.
     pub thread_count: usize,
-    attempt_timeout: Duration,
 }
 
 impl HostPlayers {
-    /// Returns `None` if this host has no players.
-    pub fn new(state: &RunState, clock: RunClock) -> Option<Self> {
-        let settings = state.plan.workload.players.as_ref()?;
+    /// Returns the groups that have players on this host.
+    pub fn create_groups(state: &RunState, clock: RunClock) -> Vec<Self> {
         let options = PlayerOptions {
             shard_index: state.host_index,
             shard_count: state.host_count,
             unix_origin: get_unix_time() + clock.get_delay(Duration::ZERO) - clock.get_time(),
             retries_on_timeout: false,
         };
-        let players = Players::new(state.plan.clone(), options);
-        let player_count = Some(players.count_players() as f64).filter(|&count| count > 0.0)?;
+        let groups = Players::create_groups(&state.plan, options).into_iter();
+        (groups
+            .filter(|players| players.count_players() > 0)
+            .map(Self::new))
+        .collect()
+    }
+
+    fn new(players: Players) -> Self {
+        let (settings, player_count) = (players.get_settings(), players.count_players() as f64);
         let share = player_count / f64::from(settings.player_count);
         let client_count = (settings.client_count).map_or(1.0, |count| f64::from(count) * share);
         let multipliers = settings.bursts.iter().map(|burst| burst.rate_multiplier);
-        let max_rate =
-            player_count * settings.commands_per_player_per_s * multipliers.fold(1.0, f64::max);
+        let burst_rate = settings.commands_per_player_per_s * multipliers.fold(1.0, f64::max);
+        let launch_rate = (settings.launch_duration_s).map_or(0.0, f64::recip);
+        let max_rate = player_count * burst_rate.max(launch_rate);
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Some(Self {
+        Self {
             players,
             client_count: (client_count.round() as usize).max(1),
             thread_count: ((max_rate / MAX_TASK_COMMANDS_PER_S).ceil() as usize)
                 .clamp(1, core_count),
-            attempt_timeout: Duration::from_secs_f64(settings.retry_timeout_ms / 1e3),
-        })
+        }
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.players.get_quiet_group().is_some()
+    }
+
+    /// Adapts `config`, whose `urls` are indexed by node, and creates the group's token.
+    async fn prepare_config(
+        &self,
+        state: &RunState,
+        mut config: ClientConfig,
+    ) -> anyhow::Result<ClientConfig> {
+        if let Some(group) = (self.players.get_quiet_group()).filter(|group| group.has_own_token) {
+            let (client, scopes) = (
+                Client::new(config.clone())?,
+                [api::Scope::Read, api::Scope::Command],
+            );
+            config.token =
+                (client.create_token(&group.name, &scopes).await).with_context(|| {
+                    format!("cannot create the token of quiet group {:?}", group.name)
+                })?;
+        }
+        let settings = self.players.get_settings();
+        if settings.sends_through_followers
+            && let Some(region) = state.plan.find_crowded_region()
+        {
+            (config.urls).remove(state.plan.get_initial_leader(region) as usize);
+            config.routes_to_leaders = false;
+        }
+        config.command_attempt_timeout = Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);
+        config.retry_timeout = state.drain_deadline;
+        Ok(config)
     }
 
     /// Runs until every command has a final reply or the drain times out.
@@ -67,31 +107,21 @@ impl HostPlayers {
         config: ClientConfig,
         clock: RunClock,
     ) -> anyhow::Result<()> {
-        let config = ClientConfig {
-            command_attempt_timeout: self.attempt_timeout,
-            retry_timeout: state.drain_deadline,
-            ..config
-        };
+        let config = self.prepare_config(state, config).await?;
         let tasks_per_client = self.thread_count.div_ceil(self.client_count);
-        // During a fault, the commands of an unavailable region must not hold up the others.
-        let max_pending_count = match state.plan.workload.faults.as_slice() {
-            [] => config.max_pending_command_count as usize / tasks_per_client,
-            _ => usize::MAX,
-        };
-        let mut groups = self
+        let mut parts = self
             .players
             .split(self.client_count * tasks_per_client)
             .into_iter();
         let mut tasks = JoinSet::new();
         for _ in 0..self.client_count {
             let client = Client::new(config.clone())?;
-            for players in groups.by_ref().take(tasks_per_client) {
+            for players in parts.by_ref().take(tasks_per_client) {
                 let task = PlayerTask {
                     state: state.clone(),
                     client: client.clone(),
                     clock,
-                    retry_delay: self.attempt_timeout,
-                    max_pending_count,
+                    retry_delay: config.command_attempt_timeout,
                 };
                 tasks.spawn(task.run_players(players));
             }
@@ -105,37 +135,29 @@ struct PlayerTask {
     client: Client,
     clock: RunClock,
     retry_delay: Duration,
-    /// Further arrivals wait, unsent, while this many commands are unanswered.
-    max_pending_count: usize,
 }
 
 impl PlayerTask {
     async fn run_players(self, mut players: Players) -> anyhow::Result<()> {
         let (state, clock) = (&self.state, self.clock);
         let submit = async |command: api::Command| {
-            let reply = submit_command(&self.client, &command, self.retry_delay).await?;
+            let reply = submit_command(&self.client, &command, self.retry_delay, true).await?;
             anyhow::Ok((command.key, classify_reply(&reply)))
         };
         let (mut requests, mut observations) = (FuturesUnordered::new(), Vec::new());
         while !clock.has_reached(state.drain_deadline) {
             let now = clock.get_time();
-            let max_count = (self.max_pending_count).min(requests.len() + MAX_BURST_COMMAND_COUNT);
-            let mut is_behind = true;
-            while is_behind && requests.len() < max_count {
-                match players.poll_request(now) {
-                    Some(request) => {
-                        requests.push(submit(convert_request(&state.plan, &request)?));
-                        observations.extend(request.observation);
-                    }
-                    None => is_behind = false,
-                }
+            let delay = now.saturating_sub(players.get_next_timeout().unwrap_or(now));
+            (state.max_generator_delay_us).fetch_max(to_microseconds(delay), Ordering::Relaxed);
+            for request in iter::from_fn(|| players.poll_request(now)).take(MAX_BURST_COMMAND_COUNT)
+            {
+                requests.push(submit(convert_request(&state.plan, &request)?));
+                observations.extend(request.observation);
             }
             // A request is sent only when `requests` is polled, so its observation precedes it.
             state.record_observations(observations.drain(..));
             let wake_time = match players.get_next_timeout() {
                 None if requests.is_empty() => return Ok(()),
-                _ if requests.len() >= self.max_pending_count => state.drain_deadline,
-                _ if is_behind => now,
                 next_arrival => next_arrival.unwrap_or(state.drain_deadline),
             };
             let mut next_result = tokio::select! {
@@ -147,6 +169,10 @@ impl PlayerTask {
                 let (key, outcome) = result?;
                 observations.push(players.handle_reply(clock.get_time(), key, outcome));
                 next_result = requests.next().now_or_never().flatten();
+            }
+            // Shed commands finish without waiting, so the task might never let its client run.
+            if wake_time <= now {
+                yield_now().await;
             }
         }
         state.record_observations(observations);

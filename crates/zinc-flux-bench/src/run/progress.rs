@@ -39,6 +39,8 @@ pub struct RunState {
     pub are_local_nodes_stopped: AtomicBool,
     /// Everything that this host observed before this many barriers has been queued.
     pub flushed_barrier_count: AtomicU64,
+    /// The longest time from a command's arrival until its submission, since the last sample.
+    pub max_generator_delay_us: AtomicU64,
     is_interrupted: Arc<AtomicBool>,
     progress: Mutex<Progress>,
     /// Maintained on the coordinator only.
@@ -67,6 +69,7 @@ impl RunState {
             are_all_players_done: AtomicBool::new(false),
             are_local_nodes_stopped: AtomicBool::new(false),
             flushed_barrier_count: AtomicU64::new(0),
+            max_generator_delay_us: AtomicU64::new(0),
             is_interrupted,
             progress: Mutex::default(),
             leaders: Mutex::default(),

@@ -229,7 +229,7 @@ impl RunningTick {
             * self.tick.get_cell_count()
             * self.tick.get_quantities().len() as u32;
         match core.commit_tick(now, self.tick.seal(cost)) {
-            Ok(_) => context.record_observation(Observation::Tick(self.observation)),
+            Ok(_) => context.record_observation(Observation::Tick(self.observation.into())),
             Err(_) => context.coverage.mark_path(FaultPath::StaleTickRefused),
         }
     }

@@ -135,6 +135,6 @@ async fn export_region(
     // The history has no commands of the accounts that other tasks check.
     cut.accounts
         .retain(|(account, _)| account.0 < FIRST_ACCOUNT);
-    simulation.record_observation(Observation::Cut(cut));
+    simulation.record_observation(Observation::Cut(cut.into()));
     Ok(())
 }

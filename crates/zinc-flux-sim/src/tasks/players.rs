@@ -22,7 +22,10 @@ pub(crate) async fn run_players(simulation: &Simulation, deadline: Duration) {
         unix_origin,
         retries_on_timeout: true,
     };
-    let players = Rc::new(RefCell::new(Players::new(simulation.plan.clone(), options)));
+    let groups = Players::create_groups(&simulation.plan, options).into_iter();
+    let groups: Vec<_> = groups
+        .map(|players| Rc::new(RefCell::new(players)))
+        .collect();
     let forwarding_probability = simulation
         .get_cluster()
         .environment
@@ -30,17 +33,23 @@ pub(crate) async fn run_players(simulation: &Simulation, deadline: Duration) {
         .forwarding_probability;
     let mut rng = simulation.fork_rng();
     loop {
-        let Some(timeout) = players
-            .borrow()
-            .get_next_timeout()
-            .filter(|&timeout| timeout < deadline)
+        let timeouts = (groups.iter())
+            .filter_map(|players| Some((players.borrow().get_next_timeout()?, players)));
+        let Some((timeout, players)) = timeouts
+            .min_by_key(|&(timeout, _)| timeout)
+            .filter(|&(timeout, _)| timeout < deadline)
         else {
             return;
         };
         simulation.sleep_until(timeout).await;
+        let sends_through_followers = players.borrow().get_settings().sends_through_followers;
         while let Some(mut request) = players.borrow_mut().poll_request(simulation.get_run_time()) {
             let is_direct = rng.f64() >= forwarding_probability;
-            let node = if is_direct {
+            let node = if sends_through_followers {
+                let node_count = simulation.plan.workload.deployment.node_count;
+                let leader = simulation.find_leader(request.region);
+                NodeId((leader.0 + rng.u32(1..node_count)) % node_count)
+            } else if is_direct {
                 simulation.find_leader(request.region)
             } else {
                 simulation.choose_node()

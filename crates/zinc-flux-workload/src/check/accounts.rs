@@ -1,9 +1,9 @@
 //! Checks each account's final state against the replies that its player received.
 //!
 //! Invariant checked: at most one region holds an account, and its final balances and region equal
-//! the effects of all its acknowledged commands, none of its refused ones, and some subset of
-//! those without a reply. A balance may lack only payments, offers and carried units that the cut
-//! shows in flight.
+//! the effects of all its acknowledged commands, none of its refused or shed ones, and some subset
+//! of those without a reply. A balance may lack only payments, offers and carried units that the
+//! cut shows in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -62,6 +62,7 @@ struct Account {
     /// The region of the first command, which alone can create the account.
     first_region: Option<RegionId>,
     has_applied_command: bool,
+    has_unknown_command: bool,
     /// The sum of the acknowledged effects on each variable.
     applied_sums: Vec<Effect>,
     unknown_effects: Vec<Effect>,
@@ -85,6 +86,7 @@ impl Accounts {
     pub fn add_command(&mut self, command: &CommandObservation, outcome: ReplyOutcome) {
         let account = self.0.entry(command.account).or_default();
         account.has_applied_command |= outcome == ReplyOutcome::Applied;
+        account.has_unknown_command |= outcome == ReplyOutcome::Unknown;
         match command.action {
             PlayerAction::Mine {
                 quantity, amount, ..
@@ -121,7 +123,7 @@ impl Accounts {
                 account.add_effect((Variable::Presence(command.region), -1), outcome);
                 account.add_effect((Variable::Presence(destination), 1), outcome);
                 let carry = (command.region, destination);
-                if outcome != ReplyOutcome::Refused && !account.carries.contains(&carry) {
+                if !outcome.excludes_effect() && !account.carries.contains(&carry) {
                     account.carries.push(carry);
                 }
             }
@@ -211,13 +213,13 @@ impl Account {
         self.effect_filter.insert(effect);
         match outcome {
             ReplyOutcome::Applied => add_to_sums(&mut self.applied_sums, effect),
-            ReplyOutcome::Unknown => self.unknown_effects.push(effect),
-            ReplyOutcome::Refused => {}
+            ReplyOutcome::Unknown | ReplyOutcome::NotAdmitted => self.unknown_effects.push(effect),
+            ReplyOutcome::Refused | ReplyOutcome::Shed => {}
         }
     }
 
     fn add_receivable(&mut self, quantity: QuantityId, amount: u64, outcome: ReplyOutcome) {
-        if outcome != ReplyOutcome::Refused {
+        if !outcome.excludes_effect() {
             let effect = (Variable::Balance(quantity.0.into()), amount.into());
             add_to_sums(&mut self.receivable_sums, effect);
         }
@@ -249,7 +251,7 @@ impl Account {
         let mut excesses = BTreeMap::new();
         let mut add_excess = |variable, value| *excesses.entry(variable).or_default() += value;
         if let Some(region) = self.first_region
-            && (self.has_applied_command || !final_states.is_empty())
+            && (self.has_applied_command || (self.has_unknown_command && !final_states.is_empty()))
         {
             add_excess(Variable::Presence(region), -1);
         }

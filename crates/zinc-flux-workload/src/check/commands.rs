@@ -16,6 +16,8 @@ struct CommandRecord {
     command: CommandObservation,
     outcome: ReplyOutcome,
     reply_count: u32,
+    /// Whether the listener has received the command.
+    is_reported: bool,
 }
 
 #[derive(Default)]
@@ -37,6 +39,7 @@ impl CommandChecker {
             command,
             outcome: ReplyOutcome::Unknown,
             reply_count: 0,
+            is_reported: false,
         };
         self.records.insert(command.key, record);
     }
@@ -52,29 +55,33 @@ impl CommandChecker {
             return;
         };
         record.reply_count += 1;
-        if record.reply_count == 1 {
+        if reply.outcome != ReplyOutcome::NotAdmitted && !record.is_reported {
+            record.is_reported = true;
             listener.handle_command(&record.command, Some(reply));
         }
         match (record.outcome, reply.outcome) {
-            (_, ReplyOutcome::Unknown) => {}
+            (_, ReplyOutcome::Unknown | ReplyOutcome::NotAdmitted) => {}
             (ReplyOutcome::Unknown, outcome) => {
                 record.outcome = outcome;
                 self.accounts.add_command(&record.command, outcome);
             }
             (known_outcome, outcome) if known_outcome == outcome => {}
             (known_outcome, _) => {
-                if known_outcome == ReplyOutcome::Refused {
+                if known_outcome.excludes_effect() && reply.outcome == ReplyOutcome::Applied {
                     record.outcome = ReplyOutcome::Applied;
                     self.accounts.add_command(&record.command, record.outcome);
                 }
                 result.duplicate_command_effect_count += 1;
                 result.add_finding(format_args!(
-                    "command {} was both applied and refused",
-                    reply.key
+                    "command {} was both {known_outcome:?} and {:?}",
+                    reply.key, reply.outcome
                 ));
             }
         }
-        if record.outcome != ReplyOutcome::Unknown
+        if record.outcome == ReplyOutcome::Shed {
+            // Every attempt has been answered.
+            self.records.remove(&reply.key);
+        } else if record.outcome != ReplyOutcome::Unknown
             && record.reply_count > record.command.is_duplicated.into()
         {
             self.answered_keys.push_back((generation, reply.key));
@@ -93,7 +100,7 @@ impl CommandChecker {
     /// Returns the accounts, with the effects of the commands whose outcome is unknown.
     pub fn finish(mut self, listener: &mut impl Listener) -> Accounts {
         for record in self.records.values() {
-            if record.reply_count == 0 {
+            if !record.is_reported {
                 listener.handle_command(&record.command, None);
             }
             if record.outcome == ReplyOutcome::Unknown {

@@ -47,7 +47,8 @@ impl Generation {
 pub(crate) trait Listener {
     /// Called for each tick once it is settled.
     fn handle_tick(&mut self, _tick: &Tick<'_>) {}
-    /// Called for each command with its first reply, or at the end of the run with none.
+    /// Called for each command with its first reply other than `NotAdmitted`, or at the end of the
+    /// run with none.
     fn handle_command(&mut self, _command: &CommandObservation, _reply: Option<&ReplyObservation>) {
     }
 }
@@ -126,7 +127,7 @@ impl Checker {
         let (generation, result) = (self.generation, &mut self.result);
         match observation {
             Observation::Tick(tick) => {
-                self.timelines[tick.region.0 as usize].record_tick(tick, generation)
+                self.timelines[tick.region.0 as usize].record_tick(*tick, generation)
             }
             Observation::Region(event) => {
                 self.timelines[event.region.0 as usize].record_event(&event, generation, result)
@@ -135,7 +136,7 @@ impl Checker {
             Observation::Reply(reply) => self
                 .commands
                 .record_reply(&reply, generation, result, listener),
-            Observation::Cut(cut) => self.cuts[cut.region.0 as usize].push(cut),
+            Observation::Cut(cut) => self.cuts[cut.region.0 as usize].push(*cut),
             Observation::Probe(probe) => probes::check_probe(&probe, result),
             Observation::Audit(audit) if audit.verdict == AuditVerdict::Violation => {
                 result.audit_violation_count += 1;

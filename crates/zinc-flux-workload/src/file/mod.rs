@@ -317,6 +317,32 @@ pub struct PlayerSettings {
     pub client_count: Option<u32>,
     /// Whether clients use TLS on the loopback interface too; by default if `client_count` is set.
     pub tls: Option<bool>,
+    /// Whether clients send to nodes other than the crowded region's first leader, which forward.
+    #[serde(default)]
+    pub sends_through_followers: bool,
+    /// The time from the start of the run in which every player sends a first command.
+    pub launch_duration_s: Option<f64>,
+    /// Further players, whom the bursts do not affect.
+    #[serde(default)]
+    pub quiet_groups: Vec<QuietGroup>,
+}
+
+/// One `[[players.quiet_groups]]` table: players with their own client, who mine and deposit in
+/// one region at a constant rate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuietGroup {
+    /// Label copied to the report, and the name of the group's token.
+    pub name: String,
+    /// The region of the players.
+    pub region: Coordinates,
+    /// Number of players; each owns one account.
+    pub player_count: u32,
+    /// Mean rate of each player's Poisson arrivals.
+    pub commands_per_player_per_s: f64,
+    /// Whether the group has a token of its own instead of that of the other players.
+    #[serde(default)]
+    pub has_own_token: bool,
 }
 
 impl PlayerSettings {

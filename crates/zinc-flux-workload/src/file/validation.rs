@@ -290,6 +290,31 @@ impl Workload {
         )?;
         let fraction = players.contended_command_fraction.unwrap_or(0.0);
         require_within("contended_command_fraction", fraction, FRACTION_RANGE)?;
+        require_within(
+            "launch_duration_s",
+            players.launch_duration_s.unwrap_or(0.0),
+            0.0..=self.run.warmup_s + self.run.duration_s,
+        )?;
+        require(
+            !players.sends_through_followers || self.deployment.node_count > 1,
+            "sends_through_followers",
+            true,
+            "false if node_count is 1",
+        )?;
+        require_within("quiet_groups (count)", players.quiet_groups.len(), 0..=100)?;
+        let mut names = BTreeSet::new();
+        validate_each("quiet_groups", &players.quiet_groups, |group| {
+            require(
+                names.insert(group.name.clone()),
+                "name",
+                &group.name,
+                "unique",
+            )?;
+            self.validate_coordinates("region", group.region)?;
+            require_within("player_count", group.player_count, 1..=100_000_000)?;
+            let rate = group.commands_per_player_per_s;
+            require_within("commands_per_player_per_s", rate, FACTOR_RANGE)
+        })?;
         validate_each("bursts", &players.bursts, |burst| {
             require_within("at_s", burst.at_s, TIME_RANGE)?;
             require_within("duration_s", burst.duration_s, TIME_RANGE)?;

@@ -1,5 +1,7 @@
 //! The record types of a history.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zinc_flux_cluster::{CommitOutcome, HostEventKind};
 use zinc_flux_ledger::audit::AuditVerdict;
@@ -11,16 +13,16 @@ use zinc_flux_ledger::{
 use super::{CutObservation, ProbeObservation};
 use crate::tick_schedule::LINK_COUNT;
 
-/// One record of a history.
+/// A hold of a node's lock counts as long above this duration.
+pub const LONG_LOCK_HOLD: Duration = Duration::from_millis(2);
+
+/// One record of a history. The large variants are boxed, because a run may record millions of
+/// commands per second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "boxing would allocate in every tick"
-)]
 pub enum Observation {
     /// A tick. It must be recorded before it is committed, so that no crash can hide it.
-    Tick(TickObservation),
+    Tick(Box<TickObservation>),
     /// An event that a host received.
     Region(RegionObservation),
     /// A new command. It must be recorded before it is sent.
@@ -28,7 +30,7 @@ pub enum Observation {
     /// A reply to a command, a retry or a duplicate.
     Reply(ReplyObservation),
     /// One region of an exported cut.
-    Cut(CutObservation),
+    Cut(Box<CutObservation>),
     /// An audit.
     Audit(AuditObservation),
     /// An injected fault.
@@ -74,6 +76,9 @@ pub enum Observation {
         time_us: u64,
         /// Cumulative user plus system CPU time.
         cpu_us: u64,
+        /// The longest time from a command's arrival until its submission, since the last sample.
+        #[serde(default)]
+        max_delay_us: u64,
     },
 }
 
@@ -81,12 +86,11 @@ impl Observation {
     /// Replaces each time with `convert(time)`, to correct the clock offset of another host.
     pub fn convert_times(&mut self, convert: impl Fn(u64) -> u64) {
         match self {
-            Self::Tick(TickObservation {
-                scheduled_us: first,
-                begin_us: second,
-                ..
-            })
-            | Self::Audit(AuditObservation {
+            Self::Tick(tick) => {
+                (tick.scheduled_us, tick.begin_us) =
+                    (convert(tick.scheduled_us), convert(tick.begin_us));
+            }
+            Self::Audit(AuditObservation {
                 start_us: first,
                 end_us: second,
                 ..
@@ -351,9 +355,23 @@ pub enum ReplyOutcome {
     Refused,
     /// No retry can determine the outcome, for example because the key has expired.
     Unknown,
+    /// Overload kept this attempt from being executed. Another attempt may take effect.
+    NotAdmitted,
+    /// No attempt was admitted and none follows, so the command has no effect.
+    Shed,
 }
 
 impl ReplyOutcome {
+    /// Returns whether the command was executed: applied or refused.
+    pub fn is_completed(self) -> bool {
+        matches!(self, Self::Applied | Self::Refused)
+    }
+
+    /// Returns whether the outcome states that the command has no effect.
+    pub(crate) fn excludes_effect(self) -> bool {
+        matches!(self, Self::Refused | Self::Shed)
+    }
+
     /// Classifies the result of a command; `None` means that the command must be retried.
     pub fn from_result(result: &Result<CommandReply, CommandError>) -> Option<Self> {
         match result.as_ref().map(|reply| &reply.outcome) {
@@ -432,4 +450,13 @@ pub struct ResourceSample {
     /// The share of `data_directory_bytes` in a corrupt log that is kept for inspection.
     #[serde(default)]
     pub quarantined_bytes: u64,
+    /// The longest hold of the node's lock since the previous sample.
+    #[serde(default)]
+    pub max_lock_hold_us: u64,
+    /// Holds of the node's lock. The simulator has no lock.
+    #[serde(default)]
+    pub lock_hold_count: u64,
+    /// The share of `lock_hold_count` that exceeded [`LONG_LOCK_HOLD`].
+    #[serde(default)]
+    pub long_lock_hold_count: u64,
 }

@@ -1,10 +1,12 @@
 //! The fields of a report, and the expectations that they must meet.
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::RegionId;
 
 use super::faults::FaultReport;
 use super::latency::Latency;
 use super::performance::Performance;
+use super::quiet_groups::QuietGroupReport;
 use crate::check::Correctness;
 use crate::file::{Expected, FaultKind};
 
@@ -31,6 +33,13 @@ pub struct Report {
     pub performance: Performance,
     /// Performance during the whole load.
     pub whole_run: Performance,
+    /// The highest command p99 of any 60 s of the load, outside `crowded_region`. A shed or
+    /// unanswered command is infinitely late, for which `f64::MAX` stands.
+    pub worst_minute_command_p99_ms: f64,
+    /// The region to which the workload sends the most commands.
+    pub crowded_region: Option<RegionId>,
+    /// The commands of each quiet group.
+    pub quiet_groups: Vec<QuietGroupReport>,
     /// The time from the start of the first node process until every region had a leader.
     pub startup_ms: Option<f64>,
     /// The highest resident set size of a node.
@@ -55,6 +64,8 @@ pub struct Report {
     pub audit_duration_ms: Latency,
     /// The pause of each leader change during warm-up and load, planned or not.
     pub leader_change_pause_ms: Latency,
+    /// Leader changes during warm-up and load, planned or not.
+    pub leader_change_count: u64,
     /// The effect of each fault.
     pub faults: Vec<FaultReport>,
     /// The load, second by second.
@@ -68,6 +79,14 @@ pub struct SecondReport {
     pub border_p99_ms: f64,
     /// The highest border latency of those ticks.
     pub border_max_ms: f64,
+    /// The latency of the commands that arrived in this second and were not shed.
+    pub command_latency_ms: Latency,
+    /// The commands that were applied or refused in this second.
+    pub completed_command_count: u64,
+    /// The shed commands that arrived in this second.
+    pub shed_command_count: u64,
+    /// The longest hold of a node's lock.
+    pub max_lock_hold_ms: Option<f64>,
     /// Bytes sent between nodes.
     pub network_bytes: u64,
     /// The longest pause that started in this second.

@@ -45,6 +45,24 @@ impl LatencyHistogram {
         }
     }
 
+    pub(super) fn add_histogram(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
+    }
+
+    /// Returns the 99th percentile of the samples and `infinite_count` infinite ones. JSON has no
+    /// infinity, so `f64::MAX` stands for it.
+    pub(super) fn calculate_p99_ms(&self, infinite_count: u64) -> f64 {
+        let rank = ((self.0.len() + infinite_count) * 99).div_ceil(100);
+        match rank {
+            0 => 0.0,
+            _ if rank > self.0.len() => f64::MAX,
+            _ => to_milliseconds(
+                self.0
+                    .value_at_quantile((rank as f64 - 0.5) / self.0.len() as f64),
+            ),
+        }
+    }
+
     /// Summarizes the samples.
     pub fn calculate_percentiles(&self) -> Latency {
         let get_quantile = |quantile| to_milliseconds(self.0.value_at_quantile(quantile));

@@ -6,6 +6,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditVerdict;
 
 use super::carries::{Carry, CarryMatcher};
+use super::commands::CommandSeries;
 use super::delivery::{
     Backlog, DeliveryListener, LinkDelivery, ReceiverTick, report_skipped_ticks,
 };
@@ -16,6 +17,7 @@ use super::pauses::PauseFinder;
 use super::payments::PaymentMatcher;
 use super::performance::ArrivalKind;
 use super::performance::PerformanceMeter;
+use super::quiet_groups::QuietGroupMeters;
 use super::resources::ResourceMeter;
 use super::samples::LatestSamples;
 use super::series::Series;
@@ -65,12 +67,15 @@ pub(super) struct Meters {
     links: LinkTable<LinkDelivery>,
     /// The frame after each region's last effective tick.
     next_frames: Vec<u64>,
+    commands: CommandSeries,
+    quiet_groups: QuietGroupMeters,
     carries: CarryMatcher,
     payments: PaymentMatcher,
     node_samples: LatestSamples,
     client_samples: LatestSamples,
     resources: ResourceMeter,
     leader_change_pauses: LatencyHistogram,
+    leader_change_count: u64,
     audit_durations: LatencyHistogram,
     incomplete_audit_count: u64,
     accepted_units: u128,
@@ -86,6 +91,7 @@ impl Meters {
         let windows = [[0.0, workload.run.duration_s]].into_iter();
         let windows = windows.chain(workload.expected.fault_free_window_s);
         let regions = plan.list_regions();
+        let crowded_region = plan.find_crowded_region();
         Self {
             latencies: LatencyMeters {
                 windows: windows
@@ -99,6 +105,8 @@ impl Meters {
             },
             links: LinkTable::new(&plan, LinkDelivery::new),
             next_frames: vec![0; plan.world.regions.len()],
+            commands: CommandSeries::new(&plan, crowded_region),
+            quiet_groups: QuietGroupMeters::new(&plan, crowded_region),
             carries: CarryMatcher::default(),
             payments: PaymentMatcher::default(),
             node_samples: LatestSamples::default(),
@@ -108,6 +116,7 @@ impl Meters {
                 Series::new(&plan, SecondReport::default()),
             ),
             leader_change_pauses: LatencyHistogram::default(),
+            leader_change_count: 0,
             audit_durations: LatencyHistogram::default(),
             incomplete_audit_count: 0,
             accepted_units: 0,
@@ -147,7 +156,10 @@ impl Meters {
                 host_index: node,
                 time_us,
                 cpu_us,
+                max_delay_us,
             } => {
+                (windows.iter_mut())
+                    .for_each(|window| window.add_generator_delay(time_us, max_delay_us));
                 let sample = ResourceSample {
                     node,
                     time_us,
@@ -174,6 +186,12 @@ impl Meters {
         self.run_end_us = self.run_end_us.max(time_us);
         self.latencies.pause_finders[receiver.0 as usize].record_event(observation);
         self.carries.record_event(observation);
+        self.quiet_groups.record_event(observation);
+        // The first leaders precede the run, and have time zero.
+        if let RegionEvent::Acquired { .. } = observation.event {
+            let load_end_us = to_microseconds(self.plan.get_load_end());
+            self.leader_change_count += u64::from((1..=load_end_us).contains(&time_us));
+        }
         if let RegionEvent::TransferArrived { account } = observation.event {
             self.payments.add_arrival(account, time_us);
         }
@@ -255,6 +273,9 @@ impl Meters {
         self.measure_until(u64::MAX, |_| None);
         self.measure_missing_ticks();
         self.resources.fill_report(report);
+        self.commands.fill_report(report);
+        report.quiet_groups = self.quiet_groups.build_reports();
+        report.leader_change_count = self.leader_change_count;
         for (second, histogram) in report
             .time_series
             .iter_mut()
@@ -319,7 +340,11 @@ impl Listener for Meters {
         for window in &mut self.latencies.windows {
             window.add_command(command.scheduled_us, end_us, outcome);
         }
-        (self.latencies.faults).add_command(command.scheduled_us, end_us);
+        self.commands.add_command(command, end_us, outcome);
+        self.quiet_groups.add_command(command, end_us, outcome);
+        if outcome != ReplyOutcome::Shed {
+            (self.latencies.faults).add_command(command.scheduled_us, end_us);
+        }
         if let (PlayerAction::Transfer { partner, .. }, ReplyOutcome::Applied) =
             (command.action, outcome)
         {

@@ -5,6 +5,7 @@
 //! and what precedes the horizon is reduced to sums and histograms.
 
 mod carries;
+mod commands;
 mod delivery;
 mod faults;
 mod fields;
@@ -13,6 +14,7 @@ mod meters;
 mod pauses;
 mod payments;
 mod performance;
+mod quiet_groups;
 mod resources;
 mod samples;
 mod series;
@@ -27,6 +29,7 @@ pub use fields::{Report, SecondReport};
 pub use latency::{Latency, LatencyHistogram};
 use meters::Meters;
 pub use performance::Performance;
+pub use quiet_groups::QuietGroupReport;
 pub use samples::NodeDistribution;
 
 /// Checks and measures a run as its observations arrive.

@@ -8,8 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::RegionId;
 
-use super::latency::{Latency, LatencyHistogram};
-use super::samples::{NodeDistribution, SampleInterval};
+use super::latency::{Latency, LatencyHistogram, to_milliseconds};
+use super::samples::{NodeDistribution, SampleInterval, update_maximum};
 use crate::history::{ReplyOutcome, ResourceSample, TickObservation, to_microseconds};
 use crate::plan::Plan;
 
@@ -25,6 +25,8 @@ pub struct Performance {
     pub generator_cpu_cores: f64,
     /// User plus system CPU of the players and their clients, which `cpu_cores` excludes.
     pub client_cpu_cores: f64,
+    /// The longest time from a command's arrival until its client got it. Latencies include it.
+    pub max_generator_delay_ms: f64,
     /// `cpu_cores` by node.
     pub node_cpu_cores: NodeDistribution,
     /// From a sender's tick until a receiving leader that is at least as fast holds it, or the
@@ -42,7 +44,9 @@ pub struct Performance {
     pub refused_commands_per_s: f64,
     /// Commands whose outcome the player never learned.
     pub unknown_command_count: u64,
-    /// From a command's arrival until its final reply, retries included.
+    /// Commands of which no attempt was admitted. They are neither completed nor unknown.
+    pub shed_command_count: u64,
+    /// From the arrival of a command that was not shed until its final reply, retries included.
     pub command_latency_ms: Latency,
     /// From a carry's arrival until the destination has committed the account.
     pub carry_latency_ms: Latency,
@@ -70,6 +74,10 @@ pub struct Performance {
     pub stale_frames_per_s: f64,
     /// Elections in any group that no handover requested.
     pub failover_count: u64,
+    /// The longest hold of any node's lock; `None` in the simulator.
+    pub max_lock_hold_ms: Option<f64>,
+    /// The share of a node's lock holds that exceeded 2 ms, for the node with the highest.
+    pub long_lock_hold_fraction: Option<f64>,
 }
 
 pub(super) struct PerformanceMeter {
@@ -80,6 +88,8 @@ pub(super) struct PerformanceMeter {
     on_time_tick_count: u64,
     /// Indexed by node.
     node_cpu_us: Vec<f64>,
+    /// The long lock holds and all lock holds, indexed by node.
+    node_lock_hold_counts: Vec<[f64; 2]>,
     border_latency: LatencyHistogram,
     /// Indexed by region.
     sender_latencies: Vec<LatencyHistogram>,
@@ -100,6 +110,7 @@ impl PerformanceMeter {
             totals: Performance::default(),
             on_time_tick_count: 0,
             node_cpu_us: vec![0.0; plan.workload.deployment.node_count as usize],
+            node_lock_hold_counts: vec![[0.0; 2]; plan.workload.deployment.node_count as usize],
             border_latency: LatencyHistogram::default(),
             sender_latencies: vec![LatencyHistogram::create_coarse(); plan.world.regions.len()],
             staleness: LatencyHistogram::default(),
@@ -144,12 +155,14 @@ impl PerformanceMeter {
 
     pub fn add_command(&mut self, scheduled_us: u64, end_us: u64, outcome: ReplyOutcome) {
         let totals = &mut self.totals;
-        if outcome != ReplyOutcome::Unknown && self.window_us.contains(&end_us) {
+        if outcome.is_completed() && self.window_us.contains(&end_us) {
             totals.completed_commands_per_s += 1.0;
         }
-        if self.window_us.contains(&scheduled_us) {
+        if outcome == ReplyOutcome::Shed {
+            totals.shed_command_count += u64::from(self.window_us.contains(&scheduled_us));
+        } else if self.window_us.contains(&scheduled_us) {
             (self.command_latency).record_sample(end_us.saturating_sub(scheduled_us));
-            totals.commands_per_s += f64::from(outcome != ReplyOutcome::Unknown);
+            totals.commands_per_s += f64::from(outcome.is_completed());
             totals.refused_commands_per_s += f64::from(outcome == ReplyOutcome::Refused);
             totals.unknown_command_count += u64::from(outcome == ReplyOutcome::Unknown);
         }
@@ -161,7 +174,17 @@ impl PerformanceMeter {
         if let Some(cpu_us) = self.node_cpu_us.get_mut(interval.current.node as usize) {
             *cpu_us += measure(|sample| sample.cpu_us);
         }
+        if let Some([long_count, count]) =
+            (self.node_lock_hold_counts).get_mut(interval.current.node as usize)
+        {
+            *long_count += measure(|sample| sample.long_lock_hold_count);
+            *count += measure(|sample| sample.lock_hold_count);
+        }
         let totals = &mut self.totals;
+        update_maximum(
+            &mut totals.max_lock_hold_ms,
+            interval.find_max_lock_hold_ms(&self.window_us),
+        );
         totals.generator_cpu_cores += measure(|sample| sample.generator_cpu_us) / 1e6;
         totals.disk_bytes_per_s += measure(|sample| sample.disk_bytes);
         totals.disk_growth_bytes_per_s += measure(|sample| sample.data_directory_bytes);
@@ -175,6 +198,13 @@ impl PerformanceMeter {
     pub fn add_client_interval(&mut self, interval: &SampleInterval) {
         self.totals.client_cpu_cores +=
             interval.measure_change(&self.window_us, |sample| sample.cpu_us) / 1e6;
+    }
+
+    pub fn add_generator_delay(&mut self, time_us: u64, delay_us: u64) {
+        if time_us.saturating_sub(delay_us) < self.window_us.end && time_us > self.window_us.start {
+            let maximum = &mut self.totals.max_generator_delay_ms;
+            *maximum = maximum.max(to_milliseconds(delay_us));
+        }
     }
 
     pub fn build_report(self, plan: &Plan) -> Performance {
@@ -195,6 +225,7 @@ impl PerformanceMeter {
             cpu_cores: node_cores().sum(),
             generator_cpu_cores: to_rate(totals.generator_cpu_cores),
             client_cpu_cores: to_rate(totals.client_cpu_cores),
+            max_generator_delay_ms: totals.max_generator_delay_ms,
             node_cpu_cores: NodeDistribution::from_values(node_cores()),
             border_latency_ms: self.border_latency.calculate_percentiles(),
             worst_region_border_p99_ms: (self.sender_latencies.iter())
@@ -205,6 +236,7 @@ impl PerformanceMeter {
             completed_commands_per_s: to_rate(totals.completed_commands_per_s),
             refused_commands_per_s: to_rate(totals.refused_commands_per_s),
             unknown_command_count: totals.unknown_command_count,
+            shed_command_count: totals.shed_command_count,
             command_latency_ms: self.command_latency.calculate_percentiles(),
             carry_latency_ms: self.carry_latency.calculate_percentiles(),
             teleport_latency_ms: self.teleport_latency.calculate_percentiles(),
@@ -221,6 +253,11 @@ impl PerformanceMeter {
             network_bytes_per_transfer: divide(totals.network_bytes_per_s, totals.transfers_per_s),
             messages_per_s: to_rate(totals.messages_per_s),
             failover_count: totals.failover_count,
+            max_lock_hold_ms: totals.max_lock_hold_ms,
+            long_lock_hold_fraction: (self.node_lock_hold_counts.iter())
+                .filter(|[_, count]| *count > 0.0)
+                .map(|[long_count, count]| long_count / count)
+                .reduce(f64::max),
             stale_frames_per_s: to_rate(totals.stale_frames_per_s),
         }
     }

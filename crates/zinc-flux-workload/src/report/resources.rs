@@ -1,7 +1,7 @@
 //! Resource use by node and by second.
 
 use super::fields::{Report, SecondReport};
-use super::samples::{NodeDistribution, SampleInterval};
+use super::samples::{NodeDistribution, SampleInterval, update_maximum};
 use super::series::Series;
 use crate::history::ResourceSample;
 
@@ -66,6 +66,10 @@ impl ResourceMeter {
         for (window_us, second) in self.series.list_overlapping_mut(times_us) {
             second.network_bytes +=
                 interval.measure_change(&window_us, |sample| sample.network_bytes) as u64;
+            update_maximum(
+                &mut second.max_lock_hold_ms,
+                interval.find_max_lock_hold_ms(&window_us),
+            );
         }
     }
 

@@ -477,3 +477,32 @@ fn counts_the_balances_of_a_teleport_in_flight() {
         assert_violations(&run, expected_fields);
     }
 }
+
+#[test]
+fn detects_the_effect_of_a_shed_command() {
+    use ReplyOutcome::{Applied, NotAdmitted, Shed};
+    let repeated = &["duplicate_command_effect_count"][..];
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    let observations = run.observations.clone();
+    for (outcomes, mined_units, expected_fields) in [
+        (&[Shed][..], 0, &[][..]),
+        (&[Shed], 7, repeated),
+        (&[NotAdmitted, Shed], 7, repeated),
+        (&[NotAdmitted, Applied], 7, &[]),
+        (&[Applied, NotAdmitted], 7, &[]),
+        (&[Applied, Shed], 7, repeated),
+    ] {
+        run.observations.clone_from(&observations);
+        let cut = find_center_cut(&mut run);
+        let account = cut.accounts[0].0;
+        cut.accounts[0].1[0] += mined_units;
+        cut.cell_totals[0] -= mined_units;
+        let action = PlayerAction::Mine {
+            cell: 0,
+            quantity: QuantityId(0),
+            amount: 7,
+        };
+        append_command(&mut run, account, action, outcomes);
+        assert_violations(&run, expected_fields);
+    }
+}

@@ -34,6 +34,14 @@ fn errors_name_the_key_and_value() {
             "border_activity.tiers.0.link_fraction=0.25",
             "0.75: must be 1",
         ),
+        (
+            "players.launch_duration_s=6",
+            "players.launch_duration_s = 6",
+        ),
+        (
+            "players.quiet_groups=[{name='a', region=[4, 0], player_count=1, commands_per_player_per_s=1}]",
+            "players.quiet_groups.0.region = [4, 0]",
+        ),
         ("run.seed", "expected KEY=VALUE"),
         ("faults=[{at_s=1, kind='machine_loss'}]", "faults.0.target"),
         (
@@ -102,4 +110,14 @@ fn serialized_workload_parses_to_itself() {
         Workload::parse(&toml::to_string(&workload).unwrap(), &[]).unwrap(),
         workload
     );
+}
+
+#[test]
+fn accepts_every_workload_of_the_project() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+    for entry in std::fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        let result = Workload::parse(&std::fs::read_to_string(&path).unwrap(), &[]);
+        assert!(result.is_ok(), "{path:?}: {result:?}");
+    }
 }

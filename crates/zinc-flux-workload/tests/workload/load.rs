@@ -12,7 +12,7 @@ use crate::{assert_close, build_plan};
 
 /// Returns the commands of a shard whose every request is applied at once.
 fn list_commands(overrides: &[&str], options: PlayerOptions) -> Vec<CommandObservation> {
-    let mut players = Players::new(build_plan(overrides), options);
+    let mut players = Players::create_groups(&build_plan(overrides), options).remove(0);
     let mut commands = Vec::new();
     while let Some(now) = players.get_next_timeout() {
         while let Some(request) = players.poll_request(now) {
@@ -101,7 +101,7 @@ fn shards_partition_the_players() {
 
 #[test]
 fn unanswered_command_is_retried_unchanged() {
-    let mut players = Players::new(build_plan(&[]), PLAYER_OPTIONS);
+    let mut players = Players::create_groups(&build_plan(&[]), PLAYER_OPTIONS).remove(0);
     let now = players.get_next_timeout().unwrap();
     let first = players.poll_request(now).unwrap();
     while players.poll_request(now).is_some() {}

@@ -4,6 +4,7 @@ mod checker;
 mod faults;
 mod files;
 mod load;
+mod overload;
 mod reference_run;
 mod report;
 

@@ -91,7 +91,7 @@ impl ReferenceRun {
             scenario,
         };
         let mut frame_loop = FrameLoop::new(plan.clone(), 0);
-        let mut players = Players::new(plan.clone(), PLAYER_OPTIONS);
+        let mut groups = Players::create_groups(&plan, PLAYER_OPTIONS);
         for region in plan.list_regions() {
             let state = RegionState::new(
                 &plan.build_region_definition(region),
@@ -114,13 +114,17 @@ impl ReferenceRun {
             .get_next_timeout()
             .filter(|&time| time < end_time)
         {
-            run.execute_commands(now, &mut players);
+            for players in &mut groups {
+                run.execute_commands(now, players);
+            }
             run.run_tick(frame_loop.poll_tick(now).unwrap());
         }
         for region in &run.regions {
             let line = ExportLine::from_snapshot(1, &region.state.encode_snapshot()).unwrap();
             run.observations.push(Observation::Cut(
-                CutObservation::from_export(&plan, &line, true).unwrap(),
+                CutObservation::from_export(&plan, &line, true)
+                    .unwrap()
+                    .into(),
             ));
         }
         run
@@ -225,7 +229,7 @@ impl ReferenceRun {
         region.leader = Some(leader);
         region.commit_record(&record);
         self.observations
-            .push(Observation::Tick(observation.clone()));
+            .push(Observation::Tick(observation.clone().into()));
         if !is_failing || self.scenario == Scenario::SendBeforeCommit {
             self.transmit_frames(now, index);
         }

@@ -2,7 +2,7 @@ use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{
     CommandObservation, FaultObservation, PlayerAction, RegionEvent, RegionObservation,
-    ReplyObservation, ReplyOutcome, ResourceSample, TickObservation,
+    ReplyObservation, ReplyOutcome, ResourceSample,
 };
 
 use crate::assert_close;
@@ -125,12 +125,10 @@ fn unpolled_outcome_of_the_last_tick_is_not_a_pause() {
                 time_us: 1_950_000..,
                 event: RegionEvent::Resolved { term: 1, .. },
                 ..
-            }) | Observation::Tick(TickObservation {
-                region: CENTER,
-                term: 1,
-                frame: 40..,
-                ..
             })
+        ) && !matches!(
+            observation,
+            Observation::Tick(tick) if (tick.region, tick.term) == (CENTER, 1) && tick.frame >= 40
         )
     });
     assert_close(run.build_report().leader_change_pause_ms.max, 280.0, 0.002);

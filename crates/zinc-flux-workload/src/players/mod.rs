@@ -3,7 +3,11 @@
 //! Invariant: only a player's first region can create the account; every later command requires
 //! it. An account therefore exists at most once, which the checker relies on.
 
+mod distribution;
+
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +15,14 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::{AccountId, Command, CommandKey, OfferId, Operation, QuantityId, RegionId};
 
-use crate::file::PlayerSettings;
+use crate::file::{CommandMix, PlayerSettings, QuietGroup};
 use crate::history::{
     CommandObservation, Observation, PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds,
 };
 use crate::plan::Plan;
 use crate::random::{Stream, create_rng, get_log_uniform_amount};
+pub(crate) use distribution::find_quiet_group;
+use distribution::{Distribution, Position, get_quiet_account};
 
 /// How one driver runs its share of the players.
 #[derive(Clone, Copy, Debug)]
@@ -46,10 +52,7 @@ pub struct PlayerRequest {
 #[derive(Clone)]
 struct Player {
     account: AccountId,
-    /// The hot cluster that the player follows.
-    cluster_index: Option<usize>,
-    /// The player's fixed quantile in the distribution over regions.
-    quantile: f64,
+    position: Position,
     /// The account's region according to acknowledged commands.
     region: RegionId,
     /// Balances according to acknowledged commands, without what others sent; empty until the account exists.
@@ -63,86 +66,128 @@ struct PendingCommand {
     /// `None` for an acceptance on behalf of another shard's player.
     player_index: Option<usize>,
     requires_account: bool,
+    /// The attempts that have been sent and have not got `NotAdmitted`.
+    open_attempt_count: u32,
 }
 
 /// One shard of a workload's players.
 pub struct Players {
     plan: Arc<Plan>,
+    settings: Arc<PlayerSettings>,
+    quiet_group: Option<QuietGroup>,
     options: PlayerOptions,
     rng: Rng,
     players: Vec<Player>,
-    /// Cumulative Zipf weights by distance rank.
-    rank_weights: Vec<f64>,
+    distribution: Distribution,
+    /// The indexes of the players whose first command of the launch is still due.
+    launch_indexes: Range<usize>,
     next_arrival: Option<Duration>,
     pending_commands: FxHashMap<CommandKey, PendingCommand>,
     retries: VecDeque<(Duration, CommandKey)>,
-    duplicate: Option<PlayerRequest>,
+    duplicate: Option<(Duration, PlayerRequest)>,
     /// The region, account and action of the acceptances that take the next arrivals.
     acceptances: VecDeque<(RegionId, AccountId, PlayerAction)>,
 }
 
 impl Players {
-    /// Creates the players of one shard; there are none without a `[players]` table.
-    pub fn new(plan: Arc<Plan>, options: PlayerOptions) -> Self {
-        let mut shard = Self {
-            rng: create_rng(
-                plan.workload.run.seed,
-                Stream::Players,
-                options.shard_index.into(),
-            ),
+    /// Creates the players of one shard: those of the `[players]` table, if there is one, and then
+    /// each quiet group. Some of the returned values may have no players.
+    pub fn create_groups(plan: &Arc<Plan>, options: PlayerOptions) -> Vec<Self> {
+        let Some(settings) = &plan.workload.players else {
+            return Vec::new();
+        };
+        let is_local = |player: &Player| {
+            plan.get_player_host_index(player.region, options.shard_count) == options.shard_index
+        };
+        let distribution = Distribution::new(plan, settings);
+        let players = (0..settings.player_count).map(|index| {
+            Player::draw(plan, &distribution, AccountId(index.into()), Duration::ZERO)
+        });
+        let create_stream = |index| create_rng(plan.workload.run.seed, Stream::Players, index);
+        let rng = create_stream(options.shard_index.into());
+        let players = players.filter(is_local).collect();
+        let mut groups = vec![Self::new(plan, settings.clone(), options, rng, players)];
+        for (group_index, group) in settings.quiet_groups.iter().enumerate() {
+            let region = plan.grid.get_region_id(group.region);
+            let players = (0..group.player_count).map(|index| {
+                Player::new(
+                    get_quiet_account(group_index, index),
+                    Position::default(),
+                    region,
+                )
+            });
+            let rng = create_stream(get_quiet_account(group_index, 0).0);
+            let settings = derive_quiet_settings(settings, group);
+            groups.push(Self {
+                quiet_group: Some(group.clone()),
+                ..Self::new(
+                    plan,
+                    settings,
+                    options,
+                    rng,
+                    players.filter(is_local).collect(),
+                )
+            });
+        }
+        groups
+    }
+
+    fn new(
+        plan: &Arc<Plan>,
+        settings: PlayerSettings,
+        options: PlayerOptions,
+        rng: Rng,
+        players: Vec<Player>,
+    ) -> Self {
+        let mut group = Self {
             plan: plan.clone(),
+            distribution: Distribution::new(plan, &settings),
+            launch_indexes: 0..settings.launch_duration_s.map_or(0, |_| players.len()),
+            settings: Arc::new(settings),
+            quiet_group: None,
             options,
-            players: Vec::new(),
-            rank_weights: Vec::new(),
+            rng,
+            players,
             next_arrival: None,
             pending_commands: FxHashMap::default(),
             retries: VecDeque::new(),
             acceptances: VecDeque::new(),
             duplicate: None,
         };
-        if let Some(settings) = &plan.workload.players {
-            let mut weight_sum = 0.0;
-            for rank in 1..=plan.world.regions.len() {
-                weight_sum += (rank as f64).powf(-settings.region_zipf_exponent);
-                shard.rank_weights.push(weight_sum);
-            }
-            for index in 0..settings.player_count {
-                shard.add_player(AccountId(index.into()));
-            }
-            shard.next_arrival = shard.draw_arrival(settings, Duration::ZERO);
-        }
-        shard
+        group.next_arrival = group.draw_arrival(Duration::ZERO);
+        group
     }
 
-    /// Divides a new shard into `count` groups that can run independently.
+    /// Divides new players into `count` parts that can run independently.
     pub fn split(mut self, count: usize) -> Vec<Self> {
-        let plan = self.plan.clone();
-        let Some(settings) = plan.workload.players.as_ref().filter(|_| count > 1) else {
+        if count <= 1 {
             return vec![self];
-        };
-        let groups = (0..count).map(|index| {
-            let mut group = Self {
-                plan: plan.clone(),
-                options: self.options,
-                rng: self.rng.fork(),
-                players: self
-                    .players
-                    .iter()
-                    .skip(index)
-                    .step_by(count)
-                    .cloned()
-                    .collect(),
-                rank_weights: self.rank_weights.clone(),
-                next_arrival: None,
-                pending_commands: FxHashMap::default(),
-                retries: VecDeque::new(),
-                acceptances: VecDeque::new(),
-                duplicate: None,
-            };
-            group.next_arrival = group.draw_arrival(settings, Duration::ZERO);
-            group
+        }
+        let parts = (0..count).map(|index| {
+            let players = self.players.iter().skip(index).step_by(count).cloned();
+            let settings = PlayerSettings::clone(&self.settings);
+            Self {
+                quiet_group: self.quiet_group.clone(),
+                ..Self::new(
+                    &self.plan,
+                    settings,
+                    self.options,
+                    self.rng.fork(),
+                    players.collect(),
+                )
+            }
         });
-        groups.collect()
+        parts.collect()
+    }
+
+    /// Returns the settings of these players. Those of a quiet group are derived from its table.
+    pub fn get_settings(&self) -> &PlayerSettings {
+        &self.settings
+    }
+
+    /// Returns the quiet group of these players, if they are one.
+    pub fn get_quiet_group(&self) -> Option<&QuietGroup> {
+        self.quiet_group.as_ref()
     }
 
     /// Returns the number of players.
@@ -153,30 +198,38 @@ impl Players {
     /// Returns the run time at which [`Self::poll_request`] must be called next.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let next_retry = self.retries.front().map(|&(time, _)| time);
-        self.next_arrival.into_iter().chain(next_retry).min()
+        let duplicate_time = self.duplicate.as_ref().map(|&(time, _)| time);
+        (self
+            .next_arrival
+            .into_iter()
+            .chain(next_retry)
+            .chain(duplicate_time))
+        .min()
     }
 
-    /// Returns the next request that is due at run time `now`. Call it until it returns `None`.
+    /// Returns the next request that is due at run time `now`.
     pub fn poll_request(&mut self, now: Duration) -> Option<PlayerRequest> {
-        if let Some(duplicate) = self.duplicate.take() {
+        if let Some((_, duplicate)) = self.duplicate.take() {
             return Some(duplicate);
         }
-        let plan = self.plan.clone();
-        let settings = plan.workload.players.as_ref()?;
+        let settings = self.settings.clone();
         let retry_time = now + Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);
         while let Some((_, key)) = self.retries.pop_front_if(|(time, _)| *time <= now) {
-            if let Some(pending) = self.pending_commands.get(&key) {
+            if let Some(pending) = self.pending_commands.get_mut(&key) {
                 self.retries.push_back((retry_time, key));
-                return Some(pending.build_request());
+                pending.open_attempt_count += 1;
+                return Some(pending.build_request(self.quiet_group.as_ref()));
             }
         }
         let arrival = self.next_arrival.filter(|time| *time <= now)?;
-        self.next_arrival = self.draw_arrival(settings, arrival);
-        let mut pending = self.draw_command(settings, arrival, now);
-        let mut request = pending.build_request();
+        let launch_index = self.launch_indexes.next();
+        self.next_arrival = self.draw_arrival(arrival);
+        let mut pending = self.draw_command(&settings, launch_index, arrival, now);
+        let mut request = pending.build_request(self.quiet_group.as_ref());
         if self.rng.f64() < settings.duplicate_command_fraction {
             pending.observation.is_duplicated = true;
-            self.duplicate = Some(request.clone());
+            pending.open_attempt_count += 1;
+            self.duplicate = Some((arrival, request.clone()));
         }
         request.observation = Some(Observation::Command(pending.observation));
         if self.options.retries_on_timeout {
@@ -188,14 +241,25 @@ impl Players {
 
     /// Handles a final reply and returns the observation to record. Pass every final reply, also to
     /// retries and duplicates; do not pass timeouts and other errors that a retry can resolve.
+    ///
+    /// Pass `NotAdmitted` for a request that overload kept from being executed. If all requests of
+    /// its command have got that, the command is shed and is not sent again.
     #[must_use]
     pub fn handle_reply(
         &mut self,
         now: Duration,
         key: CommandKey,
-        outcome: ReplyOutcome,
+        mut outcome: ReplyOutcome,
     ) -> Observation {
-        if let Some(PendingCommand {
+        if outcome == ReplyOutcome::NotAdmitted {
+            if let Entry::Occupied(mut entry) = self.pending_commands.entry(key) {
+                entry.get_mut().open_attempt_count -= 1;
+                if entry.get().open_attempt_count == 0 {
+                    entry.remove();
+                    outcome = ReplyOutcome::Shed;
+                }
+            }
+        } else if let Some(PendingCommand {
             observation,
             player_index,
             ..
@@ -245,65 +309,20 @@ impl Players {
     fn get_player(&self, account: AccountId, time: Duration) -> Player {
         match self.find_player_index(account) {
             Some(index) => self.players[index].clone(),
-            None => self.create_player(account, time),
+            None => Player::draw(&self.plan, &self.distribution, account, time),
         }
     }
 
-    fn create_player(&self, account: AccountId, time: Duration) -> Player {
-        let mut rng = create_rng(self.plan.workload.run.seed, Stream::PlayerRegion, account.0);
-        let mut remaining_fraction = rng.f64();
-        let cluster_index = self.plan.workload.hot_clusters.iter().position(|cluster| {
-            remaining_fraction -= cluster.player_fraction;
-            remaining_fraction < 0.0
-        });
-        let mut player = Player {
-            account,
-            cluster_index,
-            quantile: rng.f64(),
-            region: RegionId(0),
-            balances: Vec::new(),
-            has_teleported: false,
-        };
-        player.region = self.find_assigned_region(&player, time);
-        player
-    }
-
-    fn add_player(&mut self, account: AccountId) {
-        let player = self.create_player(account, Duration::ZERO);
-        if self
-            .plan
-            .get_player_host_index(player.region, self.options.shard_count)
-            == self.options.shard_index
-        {
-            self.players.push(player);
+    /// Draws the arrival after `previous`. Those of a launch are evenly spaced, and the later ones
+    /// form a Poisson process with a piecewise constant rate.
+    fn draw_arrival(&mut self, previous: Duration) -> Option<Duration> {
+        let settings = &*self.settings;
+        if !self.launch_indexes.is_empty() {
+            let fraction = self.launch_indexes.start as f64 / self.launch_indexes.end as f64;
+            return Some(Duration::from_secs_f64(
+                settings.launch_duration_s? * fraction,
+            ));
         }
-    }
-
-    /// Returns the region that the distribution assigns to `player` at run time `time`.
-    fn find_assigned_region(&self, player: &Player, time: Duration) -> RegionId {
-        let clusters = &self
-            .plan
-            .schedule
-            .get_stage(self.plan.schedule.to_frame(time))
-            .cluster_regions;
-        if let Some(cluster_index) = player.cluster_index {
-            let regions = &clusters[cluster_index];
-            let weight = player.quantile * self.rank_weights[regions.len() - 1];
-            return regions[self.rank_weights.partition_point(|&sum| sum < weight)];
-        }
-        let select_index = |count: usize| (player.quantile * count as f64) as usize;
-        let index = select_index(clusters.iter().map(Vec::len).sum());
-        let world_region = RegionId(select_index(self.plan.world.regions.len()) as u32);
-        clusters
-            .iter()
-            .flatten()
-            .nth(index)
-            .copied()
-            .unwrap_or(world_region)
-    }
-
-    /// Draws the arrival after `previous` from a Poisson process with a piecewise constant rate.
-    fn draw_arrival(&mut self, settings: &PlayerSettings, previous: Duration) -> Option<Duration> {
         let mut time = previous;
         while time < self.plan.get_load_end() {
             let mut rate = self.players.len() as f64 * settings.commands_per_player_per_s;
@@ -329,6 +348,7 @@ impl Players {
     fn draw_command(
         &mut self,
         settings: &PlayerSettings,
+        launch_index: Option<usize>,
         arrival: Duration,
         now: Duration,
     ) -> PendingCommand {
@@ -338,7 +358,7 @@ impl Players {
                 (region, account, action, self.find_player_index(account))
             }
             None => {
-                let index = rng.usize(..self.players.len());
+                let index = launch_index.unwrap_or_else(|| rng.usize(..self.players.len()));
                 let player = &self.players[index];
                 let action = (self.draw_remote_action(settings, player, arrival, &mut rng))
                     .unwrap_or_else(|| self.draw_move(settings, player, &mut rng));
@@ -358,6 +378,7 @@ impl Players {
             player_index,
             requires_account: player_index
                 .is_none_or(|index| !self.players[index].balances.is_empty()),
+            open_attempt_count: 1,
         }
     }
 
@@ -376,7 +397,7 @@ impl Players {
         if player.balances.is_empty() || paired_weight + mix.transfer == 0.0 {
             return None;
         }
-        let assigned_region = self.find_assigned_region(player, time);
+        let assigned_region = (self.distribution).find_region(&self.plan, player.position, time);
         let neighbors = (self.plan.neighbors[player.region.0 as usize].iter()).copied();
         if player.region != assigned_region && player.has_teleported {
             let destination = assigned_region;
@@ -445,7 +466,44 @@ impl Players {
     }
 }
 
+fn derive_quiet_settings(settings: &PlayerSettings, group: &QuietGroup) -> PlayerSettings {
+    PlayerSettings {
+        player_count: group.player_count,
+        commands_per_player_per_s: group.commands_per_player_per_s,
+        command_mix: CommandMix {
+            mine: 0.6,
+            deposit: 0.4,
+            ..CommandMix::default()
+        },
+        bursts: Vec::new(),
+        client_count: None,
+        sends_through_followers: false,
+        launch_duration_s: None,
+        ..settings.clone()
+    }
+}
+
 impl Player {
+    fn new(account: AccountId, position: Position, region: RegionId) -> Self {
+        Self {
+            account,
+            position,
+            region,
+            balances: Vec::new(),
+            has_teleported: false,
+        }
+    }
+
+    /// Returns the player of `account` in the region that is assigned at run time `time`.
+    fn draw(plan: &Plan, distribution: &Distribution, account: AccountId, time: Duration) -> Self {
+        let position = Position::draw(plan, account);
+        Self::new(
+            account,
+            position,
+            distribution.find_region(plan, position, time),
+        )
+    }
+
     fn choose_balance(&self, rng: &mut Rng) -> Option<(QuantityId, u64)> {
         let held_balances = self.balances.iter().filter(|(_, balance)| *balance > 0);
         held_balances.max_by_key(|_| rng.u32(..)).copied()
@@ -506,7 +564,7 @@ impl Player {
 }
 
 impl PendingCommand {
-    fn build_request(&self) -> PlayerRequest {
+    fn build_request(&self, quiet_group: Option<&QuietGroup>) -> PlayerRequest {
         let CommandObservation {
             key,
             region,
@@ -519,9 +577,10 @@ impl PendingCommand {
             operations.push(Operation::RequireAccount { account });
         }
         operations.push(action.build_operation(account));
+        let own_token = quiet_group.filter(|group| group.has_own_token);
         let command = Command {
             key,
-            caller: "player".to_owned(),
+            caller: own_token.map_or("player", |group| &group.name).to_owned(),
             operations,
         };
         PlayerRequest {
