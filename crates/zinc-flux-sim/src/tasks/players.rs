@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, RequestError};
 use zinc_flux_replication::NodeId;
 use zinc_flux_workload::history::ReplyOutcome;
 use zinc_flux_workload::{PlayerOptions, PlayerRequest, Players};
@@ -75,16 +75,18 @@ async fn send_command(
 ) {
     let key = request.command.key;
     let commands = RegionRequest::ExecuteCommands(vec![request.command]);
-    let Ok(RegionResponse::Commands(results)) = simulation
-        .submit_region_request(node, request.region, commands)
-        .await
-    else {
-        return;
+    let response = simulation.submit_region_request(node, request.region, commands);
+    let outcome = match response.await {
+        Ok(RegionResponse::Commands(results)) => {
+            if results[0].as_ref().is_ok_and(|reply| reply.is_duplicate) {
+                simulation.mark_path(FaultPath::CommandDeduplicated);
+            }
+            ReplyOutcome::from_result(&results[0])
+        }
+        Err(RequestError::NotAdmitted { .. }) => Some(ReplyOutcome::NotAdmitted),
+        _ => None,
     };
-    if results[0].as_ref().is_ok_and(|reply| reply.is_duplicate) {
-        simulation.mark_path(FaultPath::CommandDeduplicated);
-    }
-    if let Some(outcome) = ReplyOutcome::from_result(&results[0]) {
+    if let Some(outcome) = outcome {
         let observation =
             players
                 .borrow_mut()
