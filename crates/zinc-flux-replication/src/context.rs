@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub now: Duration,
     pub random: fastrand::Rng,
     pub disk: Disk,
+    /// Whether this process found a corruption in its log, and so lacks what followed it.
+    pub has_truncated_log: bool,
     /// The latest sync that exceeds the sync timeout, while the disk is that slow.
     pub slow_sync_start: Option<SlowSync>,
     /// The consecutive periodic checks at which a peer's disk was faster than this slow one.

@@ -71,6 +71,8 @@ pub struct GroupStatus {
     pub unreachable_voters: Vec<NodeId>,
     /// The progress of this replica's rejoin.
     pub rejoin: RejoinStatus,
+    /// Whether the log was truncated at a corruption, and the replica has not caught up since.
+    pub has_truncated_log: bool,
     /// The last entry in this replica's log.
     pub last_log_id: LogId,
     /// The index of the last delivered entry.

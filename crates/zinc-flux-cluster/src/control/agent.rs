@@ -410,6 +410,7 @@ impl Agent {
         let route = context.replication.get_route(group);
         ReplicaProbe {
             boot_id: self.boot_id,
+            view_version: self.cache.view.version,
             has_world: self.has_world(context),
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
             has_empty_disk: self.empty_disk.is_set,

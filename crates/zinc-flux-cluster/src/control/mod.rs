@@ -20,6 +20,7 @@ mod placement;
 mod protocol;
 mod readiness;
 mod recovery;
+mod release;
 mod replica;
 mod restart_check;
 mod tick_meter;
@@ -55,7 +56,8 @@ use disk_check::{SyncWaiters, finish_disk_check};
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
-pub use recovery::NO_RECOVERY_NEEDED;
+pub use release::NO_RECOVERY_NEEDED;
+use release::{ReleaseCaller, ReleaseScheduler};
 use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.
@@ -65,6 +67,7 @@ pub(crate) struct Control {
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
     readiness_checks: ReadinessChecks,
+    release_scheduler: ReleaseScheduler,
     sync_waiters: SyncWaiters,
     view_refresher: ViewRefresher,
 }
@@ -77,6 +80,7 @@ impl Control {
             operations: Operations::default(),
             status_waiters: Vec::new(),
             readiness_checks: ReadinessChecks::default(),
+            release_scheduler: ReleaseScheduler::new(context.now.monotonic),
             sync_waiters: SyncWaiters::default(),
             view_refresher: ViewRefresher::default(),
         }
@@ -92,6 +96,7 @@ impl Control {
         self.agent.process(context, regions, shards);
         self.directory.process(context);
         self.start_readiness_broadcast(context);
+        self.begin_due_releases(context);
         self.sync_waiters.send_due_responses(context);
         self.view_refresher.send_due_read(context, &self.agent);
     }
@@ -111,6 +116,7 @@ impl Control {
             .into_iter()
             .chain(self.directory.get_next_timeout())
             .chain(self.readiness_checks.get_next_timeout())
+            .chain(self.release_scheduler.get_next_timeout())
             .chain(self.view_refresher.get_next_timeout())
             .min()
     }
@@ -208,7 +214,9 @@ impl Control {
             Public(ControlRequest::Conditional(revision, request))
                 if matches!(
                     *request,
-                    ControlRequest::RecoverGroup { .. } | ControlRequest::WithKnownTerm(..)
+                    ControlRequest::ReleaseGroup { .. }
+                        | ControlRequest::RecoverGroup { .. }
+                        | ControlRequest::WithKnownTerm(..)
                 ) =>
             {
                 (Some(revision), Public(*request))
@@ -254,6 +262,14 @@ impl Control {
             Public(ControlRequest::CheckReadiness) => self.begin_readiness_check(context, reply_to),
             Public(ControlRequest::CheckRestart(node)) => {
                 self.begin_restart_check(context, reply_to, node)
+            }
+            Public(ControlRequest::ReleaseGroup { group, is_dry_run }) => {
+                let caller = ReleaseCaller {
+                    reply_to,
+                    is_dry_run,
+                    expected_revision,
+                };
+                return self.begin_release(context, group, Some(caller));
             }
             Public(ControlRequest::RecoverGroup {
                 group,
@@ -377,6 +393,9 @@ impl Control {
             Some(Continuation::Respond(reply_to) | Continuation::PlaceWorld(reply_to, _)) => {
                 context.send_control_response(reply_to, result)
             }
+            Some(Continuation::ProbeHolders(release)) => {
+                self.probe_holders(context, release, result)
+            }
             Some(Continuation::FinishStatus) => self.finish_status(context, result),
             Some(Continuation::RecordBroadcastResponse { broadcast_id, node }) => {
                 if let Some((purpose, broadcast)) =
@@ -401,6 +420,9 @@ impl Control {
             }
             BroadcastPurpose::CheckReadiness(waiters) => {
                 return self.finish_readiness_broadcast(context, waiters, broadcast);
+            }
+            BroadcastPurpose::Release(release, step) => {
+                return self.finish_release_broadcast(context, release, step, &broadcast);
             }
             BroadcastPurpose::BuildStatus => {
                 return self.finish_status_broadcast(context, broadcast);

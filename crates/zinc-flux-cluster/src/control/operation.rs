@@ -12,6 +12,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::protocol::ControlResult;
+use super::release::{Release, ReleaseStep};
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
@@ -44,6 +45,7 @@ pub(super) enum Continuation {
     Respond(ReplyTo),
     PlaceWorld(ReplyTo, WorldInput),
     FinishStatus,
+    ProbeHolders(Release),
     RecordBroadcastResponse { broadcast_id: u64, node: NodeId },
 }
 
@@ -56,6 +58,7 @@ pub(super) enum BroadcastPurpose {
     CheckReadiness(Vec<(ReplyTo, Duration)>),
     CheckRestart(ReplyTo, NodeId),
     CheckDisks(ReplyTo, RestartCheck),
+    Release(Release, ReleaseStep),
     RecoverGroup(ReplyTo, RecoveryOptions),
     ConfirmRecovery(ReplyTo, RecoveryReport, VecDeque<RecoveryStep>),
 }

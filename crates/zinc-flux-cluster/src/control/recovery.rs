@@ -24,6 +24,7 @@ use super::creation::build_unreachable_error;
 use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions, RecoveryStep};
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
+use super::release::NO_RECOVERY_NEEDED;
 use super::replica::summarize_replica;
 use super::restart_check::describe_groups;
 use crate::context::Context;
@@ -35,8 +36,6 @@ use crate::message::{
 };
 use crate::request::ReplyTo;
 
-/// The end of the message that refuses the recovery of a group with a quorum.
-pub const NO_RECOVERY_NEEDED: &str = "has a quorum and needs no recovery";
 /// Generous, because a recovery discards the entries of every node that misses it.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the nodes that a request names, each of which gets a probe.
@@ -184,19 +183,6 @@ impl Control {
             }
         }
         self.sync_waiters.begin_sync(context, reply_to)
-    }
-
-    pub(super) fn exclude_from_rejoin(
-        &self,
-        context: &mut Context,
-        group: GroupId,
-        boot_ids: &[u64],
-        lost_nodes: &[NodeId],
-    ) -> Outcome {
-        self.require_boot_id(context, boot_ids)?;
-        tracing::warn!(%group, ?lost_nodes, "an operator lets this replica rejoin without lost nodes");
-        let result = context.replication.recover_group(group, lost_nodes);
-        self.build_recovery_outcome(context, group, result)
     }
 
     pub(super) fn restart_group(

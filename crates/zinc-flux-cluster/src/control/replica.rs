@@ -47,6 +47,8 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
         reaches_all_voters: status.healthy_voters.len() == voter_nodes.len(),
         term: status.route.term,
         last_log_id: status.last_log_id,
+        applied_index: status.applied_index,
+        has_truncated_log: status.has_truncated_log,
         voter_nodes,
     })
 }

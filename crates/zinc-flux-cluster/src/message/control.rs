@@ -84,6 +84,13 @@ pub enum ControlRequest {
         /// Nodes that the caller knows to exist. They are asked even if the view lacks them.
         known_nodes: Vec<NodeId>,
     },
+    /// Lets the surviving voters of a group rejoin without a lost one. Returns `Recovery`.
+    ReleaseGroup {
+        /// The group of a region, a shard or the directory.
+        group: GroupId,
+        /// Whether to return the report without changing anything.
+        is_dry_run: bool,
+    },
     /// Appends a quantity to the registry. Returns `Quantity`.
     AddQuantity {
         /// The new quantity.
@@ -204,6 +211,7 @@ impl ControlRequest {
             | Self::ChangeTopology { .. }
             | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
+            | Self::ReleaseGroup { .. }
             | Self::RecoverGroup { .. } => Duration::from_secs(15),
             _ => Duration::from_secs(5),
         }

@@ -39,6 +39,8 @@ pub(crate) enum PeerRequest {
     GetReport,
     /// Returns `Probe`.
     ProbeReplica(GroupId),
+    /// To the directory. Returns `Holders`; the read is linearizable.
+    ListHolders(GroupId),
     /// Creates the directory's first replica. `boot_id` names the probed process, so that a delayed
     /// message cannot create a second directory on a disk that was emptied since.
     CreateDirectory { boot_id: u64, term: u64 },
@@ -90,6 +92,11 @@ pub enum PeerResponse {
     /// The version of the directory's view, and the update to it.
     View(LogId, ViewUpdate),
     DiskSynced,
+    /// The members that may hold a voter of a group, and the racks of which no member reports.
+    Holders {
+        nodes: BTreeSet<NodeId>,
+        silent_racks: BTreeSet<String>,
+    },
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.
@@ -199,6 +206,7 @@ pub struct ShardPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaProbe {
     pub(crate) boot_id: u64,
+    pub(crate) view_version: LogId,
     /// Whether the node has a view of a world, or a replica that does not depend on its creator.
     pub(crate) has_world: bool,
     /// Whether the node's replica was removed by a configuration of several voters.
@@ -238,5 +246,7 @@ pub(crate) struct ReplicaSummary {
     pub reaches_all_voters: bool,
     pub term: u64,
     pub last_log_id: LogId,
+    pub applied_index: u64,
+    pub has_truncated_log: bool,
     pub voter_nodes: ReplicaNodes,
 }

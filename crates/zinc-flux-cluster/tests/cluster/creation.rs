@@ -11,7 +11,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots, start_world};
 use crate::player::{REGION_0, mine_ore};
-use crate::recovery::operator::{read_balance, recover_all, swap_nodes};
+use crate::recovery::operator::{read_balance, swap_nodes};
 
 #[test]
 fn creates_a_balanced_world() {
@@ -160,19 +160,13 @@ fn resumes_after_the_creator_of_a_group_loses_its_disk_in_any_step() {
 }
 
 #[test]
-fn the_status_names_the_recovery_of_a_creation_that_lost_a_disk_in_a_power_loss() {
+fn resumes_after_a_power_loss_that_destroys_a_disk() {
     let mut cluster = TestCluster::new(3, |_| {});
     let plan = build_plan(3, 1, 10.0);
     cluster.begin_world(&plan);
     cluster.run_for(Duration::from_secs(2));
     cluster.wipe_node(0);
     swap_nodes(&mut cluster, &[1, 2], &[0, 1, 2]);
-    let directory = cluster.get_status(1).directory.clone();
-    assert_eq!(directory.leader, None);
-    let cause = directory.blocked_cause.unwrap();
-    assert!(cause.contains("region recover all"), "{cause}");
-    // The region has no replica yet, so only its recovery is refused.
-    recover_all(&mut cluster, 1, false).unwrap_err();
     cluster.create_world(&plan, &build_snapshots(&plan));
     cluster.wait_for_full_replication(0, 10);
     cluster.assert_balanced(0);

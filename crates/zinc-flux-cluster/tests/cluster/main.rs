@@ -27,6 +27,7 @@ mod recovery;
 mod redelivery;
 mod registry;
 mod relays;
+mod release;
 mod request_keys;
 mod restarts;
 mod retransmissions;

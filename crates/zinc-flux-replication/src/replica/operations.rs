@@ -127,6 +127,7 @@ impl Replica {
                 voter.node != context.config.node_id && !context.peers.is_reachable(voter.node)
             })),
             rejoin: self.rejoin.get_status(context, consensus),
+            has_truncated_log: context.has_truncated_log && !self.is_rejoined(),
             last_log_id: consensus.get_last_log_id(),
             applied_index: consensus.raft.raft_log.applied,
         }

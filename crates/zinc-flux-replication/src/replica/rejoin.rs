@@ -29,7 +29,7 @@ const RECOVERY_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct Rejoin {
     probe: Option<Box<Probe>>,
     log_floor: Option<LogId>,
-    /// Nodes that an operator declared lost. Their state is not read.
+    /// The nodes whose voters a release has declared lost. Their state is not read.
     lost_nodes: BTreeSet<NodeId>,
     /// For a replica that starts without a disk, the configuration that a disk would have held.
     initial_report: Option<Box<ReplicaReport>>,
@@ -153,24 +153,24 @@ impl Rejoin {
         }
     }
 
-    /// Stops waiting for `nodes`, unless the other voters are no quorum.
+    /// Stops waiting for `nodes`, unless their voters may have committed without any other.
     pub fn exclude_lost_nodes(
         &mut self,
         consensus: &Consensus,
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
+        if self.is_finished() {
+            return Ok(());
+        }
         let report = self.find_newest_report(consensus, self.probe.as_deref());
-        // The next leader would commit a pending demotion, even that of a survivor.
         let quorums = Quorums::new(&report.committed_membership, &report.latest_membership);
-        if !quorums.can_commit_without(nodes) {
+        if quorums.can_commit_on(nodes) {
             let group = consensus.group;
-            return Err(GroupError::NoQuorum { group });
+            return Err(GroupError::LostQuorum { group });
         }
-        if !self.is_finished() {
-            self.lost_nodes.extend(nodes);
-            self.refresh_log_floor();
-            self.reset_backoff();
-        }
+        self.lost_nodes = nodes.iter().copied().collect();
+        self.refresh_log_floor();
+        self.reset_backoff();
         Ok(())
     }
 

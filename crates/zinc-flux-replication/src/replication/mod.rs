@@ -124,6 +124,7 @@ impl Replication {
             peers: Peers::new(config.node_id, history.unwrap_or_default(), random.fork()),
             random,
             disk: Disk::new(wal),
+            has_truncated_log: recovered.corruption.is_some(),
             config,
             slow_sync_start: None,
             stalled_check_count: 0,

@@ -27,8 +27,6 @@ pub enum GroupError {
     InvalidSize { size_bytes: usize },
     #[error("nodes {nodes:?} must be distinct and at least one")]
     InvalidNodes { nodes: Vec<NodeId> },
-    #[error("the surviving voters of group {group} are no quorum")]
-    NoQuorum { group: GroupId },
     #[error("the lost voters of group {group} are a quorum, so only they may hold some commits")]
     LostQuorum { group: GroupId },
     #[error("the snapshot of the retained log of group {group} is still being encoded; retry")]
@@ -272,9 +270,9 @@ impl Replication {
     }
 
     /// Lets this node's replica rejoin without reading the state of `lost_nodes`. Call it on every
-    /// survivor. It loses committed entries only if a survivor's disk is also old.
-    ///
-    /// After `NoQuorum`, use [`resume_group`](Self::resume_group).
+    /// survivor, and only once no later set of voters can exist. It loses committed entries only if a
+    /// survivor's disk is also old. A lost voter without which there is no quorum is restored as soon
+    /// as its node runs.
     pub fn recover_group(
         &mut self,
         group: GroupId,

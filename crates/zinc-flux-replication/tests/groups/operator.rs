@@ -23,17 +23,17 @@ pub fn recover_group(cluster: &mut Cluster, group: GroupId, lost_node: NodeId, n
             new_nodes.push(node);
         }
     }
-    match replication.recover_group(group, &[lost_node]) {
-        Err(GroupError::NoQuorum { .. }) => {
-            (replication.resume_group(group, &[lost_node], &new_nodes)).unwrap()
-        }
-        result => {
-            result.unwrap();
-            for (_, node) in survivors {
-                // A replica that was removed long ago may know no quorum.
-                let result = (cluster.get_replication(node)).recover_group(group, &[lost_node]);
-                assert!(matches!(result, Ok(()) | Err(GroupError::NoQuorum { .. })));
-            }
-        }
+    let quorums = replication.get_group_status(group).unwrap().quorums;
+    if !quorums.can_commit_without(&[lost_node]) {
+        return (replication.resume_group(group, &[lost_node], &new_nodes)).unwrap();
+    }
+    replication.recover_group(group, &[lost_node]).unwrap();
+    for (_, node) in survivors {
+        // A replica that was removed long ago may know no quorum.
+        let result = (cluster.get_replication(node)).recover_group(group, &[lost_node]);
+        assert!(matches!(
+            result,
+            Ok(()) | Err(GroupError::LostQuorum { .. })
+        ));
     }
 }

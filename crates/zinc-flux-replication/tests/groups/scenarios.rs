@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupError, GroupId, GroupStatus, NodeId, RejoinStatus};
+use zinc_flux_replication::{GroupId, GroupStatus, NodeId, RejoinStatus};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
@@ -247,10 +247,6 @@ fn forced_group_outranks_lost_replicas_that_return() {
         .for_each(|&node| cluster.stop_node(node, false));
     cluster.run_for(1000);
     let replication = cluster.get_replication(NODES[0]);
-    assert_eq!(
-        replication.recover_group(GROUP, &NODES[1..3]),
-        Err(GroupError::NoQuorum { group: GROUP })
-    );
     replication
         .force_group(GROUP, &[NODES[0], NODES[3], NODES[4]], None)
         .unwrap();

@@ -9,6 +9,7 @@ mod audit;
 mod balancing;
 mod directives;
 mod healing;
+mod holders;
 mod incoming_nodes;
 mod leader;
 mod quantities;
@@ -105,7 +106,12 @@ impl Directory {
             }
             Some(leader) => {
                 let kind = ReadKind::from_request(&request);
-                let outcome = leader.handle_request(context, &self.state, reply_to, request);
+                let outcome = match request {
+                    AnyControlRequest::Peer(PeerRequest::ListHolders(group)) => {
+                        leader.list_holders(context.now.monotonic, &self.state, group)
+                    }
+                    request => leader.handle_request(context, &self.state, reply_to, request),
+                };
                 self.reads.send_outcome(context, reply_to, kind, outcome);
             }
             None => context.respond(reply_to, Err(RequestError::NotLeader)),

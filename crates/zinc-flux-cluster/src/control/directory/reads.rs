@@ -33,7 +33,9 @@ impl ReadKind {
                 | ControlRequest::GetTopology
                 | ControlRequest::ListAudits { .. },
             )
-            | Peer(PeerRequest::ListRegions | PeerRequest::ReadView(_)) => Self::Linearizable,
+            | Peer(
+                PeerRequest::ListRegions | PeerRequest::ListHolders(_) | PeerRequest::ReadView(_),
+            ) => Self::Linearizable,
             Public(_) => Self::LinearizableRefusal,
             Peer(_) => Self::Unconfirmed,
         }

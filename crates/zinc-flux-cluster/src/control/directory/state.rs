@@ -17,6 +17,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use super::request_keys::{RequestKey, RequestKeys};
 use super::topology::{TopologyCommand, TopologyState};
 use crate::control::placement::{REPLICA_COUNT, Topology};
+use crate::control::release::FormerNodes;
 use crate::message::view_pages::PageKey;
 use crate::message::{
     AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
@@ -49,6 +50,8 @@ pub(in crate::control) struct DirectoryState {
     /// The number of lossy recoveries after which the quantities were compared with the regions'.
     #[serde(skip)]
     pub(super) quantity_recovery_count: u64,
+    #[serde(skip)]
+    pub(super) former_nodes: FormerNodes,
 }
 
 /// One entry of the directory's log.
@@ -155,6 +158,8 @@ impl DirectoryState {
                 &self.changes.unverified_regions,
             ),
             &self.changes.node_check,
+            // The fields of format 4.
+            &self.former_nodes,
         ))
     }
 
@@ -176,7 +181,11 @@ impl DirectoryState {
                     state.changes.unverified_regions,
                 ) = format_3_fields;
                 if !remainder.is_empty() {
-                    state.changes.node_check = postcard::from_bytes(remainder)?;
+                    let (node_check, remainder) = postcard::take_from_bytes(remainder)?;
+                    state.changes.node_check = node_check;
+                    if !remainder.is_empty() {
+                        state.former_nodes = postcard::from_bytes(remainder)?;
+                    }
                 }
             }
         } else if let Some(plan) = &state.plan {
@@ -236,7 +245,8 @@ impl DirectoryState {
             } => self.create_world(version, plan, placements, topology, format_version)?,
             DirectoryCommand::Topology(command) => {
                 self.changes
-                    .apply_command(&mut self.view, version, command)?
+                    .apply_command(&mut self.view, version, command)?;
+                self.former_nodes.drop_deleted_groups(&self.view)
             }
             DirectoryCommand::StartWorld => {
                 self.update_world(version, |world| world.is_running = true)
@@ -489,6 +499,7 @@ impl DirectoryState {
         is_pinned: bool,
     ) {
         for (group, nodes) in changes {
+            self.former_nodes.record_change(&self.view, group, &nodes);
             if group == GroupId::DIRECTORY {
                 self.view.directory_nodes = nodes;
                 self.view.mark_changed(PageKey::Header, version);

@@ -135,7 +135,10 @@ pub(super) fn recover_region(cluster: &mut TestCluster, region: RegionId) {
         stopped_nodes: Vec::new(),
         known_nodes: Vec::new(),
     };
-    cluster.execute_control(3, request).unwrap();
+    // The group may have been released without an operator.
+    if let Err(error) = cluster.execute_control(3, request) {
+        assert!(error.to_string().contains("needs no recovery"), "{error}");
+    }
     cluster.run_for(Duration::from_secs(10));
 }
 
