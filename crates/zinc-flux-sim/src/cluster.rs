@@ -17,6 +17,7 @@ use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{RegionEvent, RegionObservation};
 
 use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext};
+use crate::zone_checker::ZoneChecker;
 use crate::{Coverage, FaultPath};
 
 /// With fewer active nodes in a window, waking other threads costs more than it saves.
@@ -46,6 +47,7 @@ pub(crate) struct Cluster {
     pub duplicates: BTreeMap<NodeId, usize>,
     /// The node that acquired each region in each term.
     leaders: BTreeMap<(RegionId, u64), u32>,
+    zone_checker: ZoneChecker,
 }
 
 impl Cluster {
@@ -61,6 +63,7 @@ impl Cluster {
             next_event_times: Vec::new(),
             duplicates: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            zone_checker: ZoneChecker::default(),
         }
     }
 
@@ -173,6 +176,8 @@ impl Cluster {
             self.observations.push(observation);
         }
         self.nodes[index].context.outputs = outputs;
+        let violations = (self.zone_checker).check_node(&self.environment, &self.nodes[index]);
+        (self.observations).extend(violations.into_iter().map(Observation::Error));
     }
 
     fn check_single_leader(&mut self, observation: &Observation) {

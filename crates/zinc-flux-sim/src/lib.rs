@@ -15,6 +15,7 @@ mod options;
 mod scenario;
 mod simulation;
 mod tasks;
+mod zone_checker;
 
 pub use cell_checker::{CellCheckCounts, CellChecker};
 pub use coverage::{Coverage, FaultPath};

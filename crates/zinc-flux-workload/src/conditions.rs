@@ -116,6 +116,17 @@ impl Conditions {
         })
     }
 
+    /// Returns whether a partition or a degradation affects any path.
+    pub fn has_network_fault(&self) -> bool {
+        use FaultKind::{NetworkDegradation, OneWayPartition, Partition};
+        (self.faults.iter()).any(|fault| {
+            matches!(
+                fault.kind,
+                Partition { .. } | OneWayPartition { .. } | NetworkDegradation(_)
+            )
+        })
+    }
+
     fn list_degradations(
         &self,
         source: u32,

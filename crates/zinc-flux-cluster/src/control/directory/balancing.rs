@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::healing::find_repairing_leader;
 use super::region_meter::RegionMeter;
 use super::slow_nodes::SlowNodes;
 use crate::control::observations::Observations;
@@ -109,10 +108,7 @@ impl Balancer {
         let max_move_count = (4 + view.members.len() / 32)
             .saturating_sub(view.iter_groups().filter(is_moving).count());
         let move_count = (self.slow_nodes).plan_moves(view, observations, planner, max_move_count);
-        let mut max_move_count = max_move_count - move_count;
-        let is_directory_movable =
-            self.is_movable(observations, GroupId::DIRECTORY, &view.directory_nodes);
-        max_move_count -= planner.plan_rack_repairs(is_directory_movable, max_move_count);
+        let max_move_count = max_move_count - move_count;
         let unsettled_count = (view.iter_groups())
             .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))
             .count();
@@ -165,7 +161,6 @@ impl Balancer {
                 meter.record_status(observations.now, status);
             }
             RegionLoad {
-                leader: find_repairing_leader(view, observations, group),
                 tick_load: meter.tick_load,
                 demand: meter.demand,
                 is_measured: meter.is_measured(),

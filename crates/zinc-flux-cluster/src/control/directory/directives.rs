@@ -113,7 +113,8 @@ impl DirectivePlanner {
             if let Some(&successor) = target_nodes.iter().find(|node| can_lead(node)) {
                 return Some(Directive::TransferLeadership(group, successor));
             }
-            let nodes = Topology::new(&view.members).extend_set([leader][..].into(), target_nodes);
+            // The leader stands in for the target in its own rack, if there is one.
+            let nodes = Topology::new(&view.members).fill_set([leader][..].into(), target_nodes);
             return plan_membership_change(observations, group, nodes);
         }
         if !observations.is_placed_on(group, target_nodes) {

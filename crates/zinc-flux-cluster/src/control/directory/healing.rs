@@ -1,4 +1,4 @@
-//! Decides which nodes count as dead, so that their replicas are replaced.
+//! Decides which nodes and racks count as lost, and which groups need a repair because of that.
 //!
 //! Invariant: the silence of a node counts only while this leader receives reports.
 
@@ -6,17 +6,23 @@ use std::time::Duration;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::topology::is_usable;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
-use crate::control::placement::Availability;
-use crate::message::{ClusterView, MemberState};
+use crate::control::placement::{Availability, REPLICA_COUNT, Repair, RepairLimits, Topology};
+use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
 
 /// The silence after which a node's replicas are replaced. An ordinary restart is shorter.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after the return of a node in which the other machines of its rack are expected.
+const RACK_RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Healer {
     /// Since when this leader has been receiving reports without interruption.
     observation_start_time: Duration,
     previous_round_time: Duration,
+    live_node_count: usize,
+    /// When `live_node_count` last rose.
+    return_time: Duration,
 }
 
 impl Healer {
@@ -24,13 +30,20 @@ impl Healer {
         Self {
             observation_start_time: now,
             previous_round_time: now,
+            live_node_count: 0,
+            return_time: now,
         }
     }
 
-    pub fn begin_round(&mut self, now: Duration) {
+    pub fn begin_round(&mut self, view: &ClusterView, observations: &Observations) {
+        let now = observations.now;
         // After a pause of this process, the silence of other nodes proves nothing.
         if now > std::mem::replace(&mut self.previous_round_time, now) + LIVENESS_TIMEOUT {
             self.observation_start_time = now;
+        }
+        let live_node_count = observations.count_live_members(view);
+        if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
+            self.return_time = now;
         }
     }
 
@@ -39,18 +52,19 @@ impl Healer {
         now >= self.observation_start_time + LIVENESS_TIMEOUT
     }
 
+    fn get_silence(&self, observations: &Observations, node: NodeId) -> Duration {
+        let report_time = observations.get_report_time(node).unwrap_or_default();
+        (observations.now).saturating_sub(report_time.max(self.observation_start_time))
+    }
+
     pub fn get_availability(
         &self,
         view: &ClusterView,
         observations: &Observations,
         node: NodeId,
     ) -> Availability {
-        let silence_start_time = observations
-            .get_report_time(node)
-            .unwrap_or_default()
-            .max(self.observation_start_time);
         if view.members[&node].state != MemberState::Active
-            || observations.now >= silence_start_time + REPLACEMENT_TIMEOUT
+            || self.get_silence(observations, node) >= REPLACEMENT_TIMEOUT
             // A node accepts leadership if it has no partners, or their disks hang too.
             || (observations.has_hung_disk(node) && !accepts_leadership(observations, node))
         {
@@ -61,24 +75,82 @@ impl Healer {
             Availability::Suspect
         }
     }
+
+    /// Returns the number of racks that a replica set must span: those that are alive, up to three.
+    pub fn count_required_racks(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        topology: &Topology,
+    ) -> usize {
+        let nodes = (view.members.keys().copied()).filter(|&node| {
+            self.get_availability(view, observations, node) != Availability::Evacuating
+        });
+        topology.count_racks(&Vec::from_iter(nodes))
+    }
+
+    pub fn build_limits(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        topology: &Topology,
+    ) -> RepairLimits {
+        let nodes = view.members.keys().copied();
+        RepairLimits {
+            rack_count: self.count_required_racks(view, observations, topology),
+            substitutes: (nodes.filter(|&node| is_usable(view, observations, node))).collect(),
+            awaits_nodes: self.live_node_count < view.iter_members().count()
+                && observations.now < self.return_time + RACK_RETURN_TIMEOUT,
+        }
+    }
+
+    /// Returns the groups that have a leader, and lack a node or one of `rack_count` racks.
+    pub fn list_repairs(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        topology: &Topology,
+        rack_count: usize,
+    ) -> Vec<Repair> {
+        let repairs = view.iter_groups().filter_map(|(group, nodes)| {
+            let leader = observations.get_leader(group)?;
+            let mut lost_nodes = nodes.clone();
+            lost_nodes.retain(|node| self.is_lost(view, observations, group, *node));
+            let is_due = !lost_nodes.is_empty()
+                || nodes.len() < REPLICA_COUNT
+                || topology.count_racks(nodes) < rack_count;
+            (is_due && is_created(view, group)).then(|| Repair {
+                group,
+                leader,
+                nodes: ReplicaNodes::clone(nodes),
+                lost_nodes,
+            })
+        });
+        repairs.collect()
+    }
+
+    /// A node that only the directory cannot reach is not lost. That is also the state of most nodes in
+    /// the first second after a partition heals.
+    fn is_lost(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+        node: NodeId,
+    ) -> bool {
+        let is_replicating = || {
+            observations.get_group_report(group).is_some_and(|report| {
+                report.voter_nodes.contains(&node) && !report.unhealthy_nodes.contains(&node)
+            })
+        };
+        self.get_availability(view, observations, node) == Availability::Evacuating
+            && (view.members[&node].state != MemberState::Active || !is_replicating())
+    }
 }
 
-/// Returns the leader of `group`, unless it reaches all its intended replicas and none is draining.
-///
-/// A node that only the directory cannot reach is not dead. That is also the state of most nodes in
-/// the first second after a partition heals.
-pub(super) fn find_repairing_leader(
-    view: &ClusterView,
-    observations: &Observations,
-    group: GroupId,
-) -> Option<NodeId> {
-    let nodes = view.find_group_nodes(group)?;
-    let is_intact = observations.get_group_report(group)?.reaches_all_voters
-        && observations.is_placed_on(group, nodes)
-        && nodes
-            .iter()
-            .all(|node| view.members[node].state == MemberState::Active);
-    observations.get_leader(group).filter(|_| !is_intact)
+/// The nodes of a shard do not change before its group exists.
+fn is_created(view: &ClusterView, group: GroupId) -> bool {
+    ShardId::from_group(group).is_none_or(|shard| view.shards[shard.0 as usize].is_created)
 }
 
 pub(super) fn accepts_leadership(observations: &Observations, node: NodeId) -> bool {

@@ -1,20 +1,23 @@
 //! Orders the parts of a placement round: healing first, and then balancing.
+//!
+//! Invariant: no change leaves a group in fewer racks than are alive, unless it repairs that group.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use zinc_flux_replication::GroupId;
 
 use super::balancing::Balancer;
 use super::directives::DirectivePlanner;
-use super::healing::{Healer, find_repairing_leader};
-use super::shards::plan_shard_moves;
+use super::healing::Healer;
+use super::shards::plan_shard_move;
 use crate::control::observations::Observations;
-use crate::control::placement::{Availability, Planner, REPLICA_COUNT};
+use crate::control::placement::{Planner, REPLICA_COUNT, Topology};
 use crate::message::peer::Directive;
 use crate::message::{ClusterView, ReplicaNodes};
 
 pub(super) struct Scheduler {
-    healer: Healer,
+    pub healer: Healer,
     pub balancer: Balancer,
     pub directives: DirectivePlanner,
 }
@@ -40,7 +43,7 @@ impl Scheduler {
         observations: &Observations,
     ) -> Vec<(GroupId, ReplicaNodes)> {
         let now = observations.now;
-        self.healer.begin_round(now);
+        self.healer.begin_round(view, observations);
         self.directives.drop_expired_state(now, view);
         let is_balancing =
             self.balancer.begin_round(view, observations) && self.healer.has_all_reports(now);
@@ -52,23 +55,24 @@ impl Scheduler {
         let max_fast_region_count = self.balancer.max_fast_region_count;
         let mut planner =
             Planner::new(view, &region_loads, max_fast_region_count, get_availability);
-        planner.plan_repairs(find_repairing_leader(
-            view,
-            observations,
-            GroupId::DIRECTORY,
-        ));
+        let topology = Topology::new(&view.members);
+        let limits = self.healer.build_limits(view, observations, &topology);
+        let repairs = (self.healer).list_repairs(view, observations, &topology, limits.rack_count);
+        planner.plan_repairs(&repairs, &limits);
+        let repaired_groups = FxHashSet::from_iter(planner.iter_changed_groups());
         if is_balancing {
             self.balancer.plan_moves(view, observations, &mut planner);
         }
         let mut changes = planner.into_changes();
-        let needs_move = |group, nodes: &ReplicaNodes| {
-            find_repairing_leader(view, observations, group).is_some()
-                && (nodes.iter()).any(|&node| get_availability(node) == Availability::Evacuating)
-        };
-        let is_movable = |group, nodes: &ReplicaNodes| {
-            is_balancing && self.balancer.is_movable(observations, group, nodes)
-        };
-        changes.extend(plan_shard_moves(view, observations, needs_move, is_movable));
+        let is_movable =
+            |group, nodes: &ReplicaNodes| self.balancer.is_movable(observations, group, nodes);
+        if is_balancing && repaired_groups.is_empty() {
+            changes.extend(plan_shard_move(view, observations, is_movable));
+        }
+        // Balancing reuses existing sets, some of which may not have regained a rack yet.
+        changes.retain(|(group, nodes)| {
+            repaired_groups.contains(group) || topology.count_racks(nodes) >= limits.rack_count
+        });
         changes
     }
 

@@ -601,6 +601,14 @@ impl DirectoryLeader {
                 format_nodes(requested_nodes)
             )));
         }
+        let rack_count =
+            (self.scheduler.healer).count_required_racks(view, &self.observations, &topology);
+        if !requested_nodes.is_empty() && topology.count_racks(&nodes) < rack_count {
+            return Err(ControlError::Conflict(format!(
+                "nodes {} span fewer than {rack_count} racks, so the loss of one rack would stop the region",
+                format_nodes(&nodes)
+            )));
+        }
         Ok(DirectoryCommand::SetPlacements {
             changes: vec![(group, nodes)],
             is_pinned: !requested_nodes.is_empty(),

@@ -1,18 +1,16 @@
 //! Places the shards of the account registry.
 //!
-//! Invariant: a shard takes the nodes of some region, so it spans failure domains as regions do and
+//! Invariant: a new shard takes the nodes of some region, so it spans failure domains as regions do and
 //! adds no connection between replicas. Its nodes do not change before its group exists, so they
 //! are the only ones that its creator must ask for an earlier replica.
 
-use std::cell::LazyCell;
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::topology::is_usable;
 use crate::control::observations::Observations;
-use crate::control::placement::Topology;
+use crate::control::placement::is_same_node_set;
 use crate::message::peer::{Directive, ShardPlan};
 use crate::message::{ClusterView, ReplicaNodes, ShardId};
 
@@ -41,8 +39,9 @@ fn count_common_nodes(first: &[NodeId], second: &[NodeId]) -> usize {
 }
 
 /// Returns the nodes of `shard_count` new shards, unless no replica set is usable. Where possible,
-/// the loss of the directory's nodes stops no shard. If every set of a running world lacks a node,
-/// shards start on the other two, and [`plan_shard_moves`] adds a third later.
+/// each has its own set, and the loss of the directory's nodes stops none.
+/// If every set of a running world lacks a node,
+/// shards start on the other two, and a repair adds a third later.
 pub(super) fn place_shards(
     view: &ClusterView,
     observations: &Observations,
@@ -55,9 +54,9 @@ pub(super) fn place_shards(
     }
     let is_independent =
         |nodes: &&ReplicaNodes| count_common_nodes(nodes, &view.directory_nodes) < 2;
-    if sets.iter().any(is_independent) {
-        sets.retain(is_independent);
-    }
+    sets.sort_by_key(|nodes| !is_independent(nodes));
+    let independent_count = sets.iter().copied().filter(is_independent).count();
+    sets.truncate(independent_count.max(shard_count as usize));
     let indexes = (0..shard_count as usize).map(|shard| shard * sets.len() / shard_count as usize);
     indexes
         .map(|index| {
@@ -71,40 +70,25 @@ pub(super) fn place_shards(
         .collect()
 }
 
-/// Moves each shard that `needs_move` selects, or that lacks a node, to the usable set that spans the
-/// most racks and then shares the most nodes with it. A shard that `is_movable` moves to gain a rack.
-pub(super) fn plan_shard_moves(
+/// Moves one shard that `is_movable` to a usable set without a shard, if it shares its own set.
+pub(super) fn plan_shard_move(
     view: &ClusterView,
     observations: &Observations,
-    needs_move: impl Fn(GroupId, &ReplicaNodes) -> bool,
     is_movable: impl Fn(GroupId, &ReplicaNodes) -> bool,
-) -> Vec<(GroupId, ReplicaNodes)> {
-    let topology = Topology::new(&view.members);
-    let usable_sets = LazyCell::new(|| list_usable_sets(view, observations, 0));
-    let shards = view
-        .iter_shards()
-        .filter(|(_, placement)| placement.is_created);
-    let moves = shards.filter_map(|(shard, placement)| {
-        let (group, nodes) = (shard.get_group(), &placement.nodes);
-        let lacks_node = nodes.len() < view.directory_nodes.len();
-        let is_required = lacks_node || needs_move(group, nodes);
-        let rack_count = topology.count_racks(nodes);
-        let mut sets = (is_required || (rack_count < nodes.len() && is_movable(group, nodes)))
-            .then(|| usable_sets.clone())?;
-        if sets.is_empty() && observations.get_voter_nodes(group, nodes).len() == 1 {
-            // After a recovery, the shard serves only once it has a second voter.
-            sets = list_usable_sets(view, observations, 1);
-        }
-        // Shards that leave one node do not all choose the same set.
-        let offset = shard.0 as usize * sets.len() / view.shards.len();
-        sets.rotate_left(offset);
-        let set = (sets.into_iter()).min_by_key(|set| {
-            Reverse((topology.count_racks(set), count_common_nodes(set, nodes)))
-        })?;
-        (set != nodes && (is_required || topology.count_racks(set) > rack_count))
-            .then(|| (group, set.clone()))
-    });
-    moves.collect()
+) -> Option<(GroupId, ReplicaNodes)> {
+    let count_shards = |nodes: &[NodeId]| {
+        let shards = view.shards.iter();
+        (shards.filter(|shard| is_same_node_set(&shard.nodes, nodes))).count()
+    };
+    let (shard, _) = view.iter_shards().find(|(shard, placement)| {
+        placement.is_created
+            && count_shards(&placement.nodes) > 1
+            && is_movable(shard.get_group(), &placement.nodes)
+    })?;
+    let sets = list_usable_sets(view, observations, 0).into_iter();
+    let nodes = (sets.filter(|nodes| count_shards(nodes) == 0))
+        .min_by_key(|nodes| count_common_nodes(nodes, &view.directory_nodes))?;
+    Some((shard.get_group(), nodes.clone()))
 }
 
 /// Returns a shard whose group now has enough voters to survive the loss of a disk.

@@ -10,7 +10,6 @@ mod evacuation;
 mod initial;
 mod packing;
 mod planner;
-mod racks;
 mod repair;
 #[cfg(test)]
 mod tests;
@@ -20,6 +19,7 @@ mod topology;
 pub(super) use demand::Demand;
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
 pub(super) use planner::{Availability, Planner, RegionLoad};
+pub(super) use repair::{Repair, RepairLimits};
 pub(super) use topology::Topology;
 
 use zinc_flux_replication::NodeId;

@@ -23,8 +23,6 @@ pub(in crate::control) enum Availability {
 /// What the planner knows about a running region.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::control) struct RegionLoad {
-    /// The current leader, or `None` if the region must not be repaired now.
-    pub leader: Option<NodeId>,
     /// The measured time in ticks, as a fraction of one core.
     pub tick_load: f64,
     /// Whether balancing may move the region now.
@@ -58,8 +56,6 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) capacity: Option<Demand>,
     /// The regions that packing leaves where they are.
     pub(super) exempt_regions: BTreeSet<usize>,
-    /// The completion of each sorted partial set, so that its regions stay in one replica set.
-    pub(super) completed_sets: BTreeMap<ReplicaNodes, ReplicaNodes>,
 }
 
 impl<'a> Planner<'a> {
@@ -102,7 +98,6 @@ impl<'a> Planner<'a> {
             exempt_regions: (view.regions.values().enumerate())
                 .filter_map(|(index, region)| region.is_pinned.then_some(index))
                 .collect(),
-            completed_sets: BTreeMap::new(),
         };
         for (region_index, region) in view.regions.values().enumerate() {
             planner.adjust_loads(&region.nodes, region_index, 1);

@@ -1,72 +1,138 @@
-//! Replaces dead or draining replicas.
+//! Replaces lost replicas, and returns the replicas of a group to distinct racks.
+//!
+//! Invariant: two nodes of a repaired set share a rack only if fewer than three racks are alive.
+//! Groups that shared a replica set keep sharing one.
 
-use zinc_flux_replication::NodeId;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{Availability, Planner, REPLICA_COUNT, is_same_node_set, rotate_to_leader};
 use crate::message::ReplicaNodes;
 
+/// A group that has lost nodes, or spans too few racks. A group without a leader cannot change its
+/// membership, so it keeps its placement, which routing needs in order to find its replicas.
+pub(in crate::control) struct Repair {
+    pub group: GroupId,
+    pub leader: NodeId,
+    pub nodes: ReplicaNodes,
+    /// Those of `nodes` that are dead or draining.
+    pub lost_nodes: ReplicaNodes,
+}
+
+/// Where the substitutes of one round may be.
+pub(in crate::control) struct RepairLimits {
+    /// The number of racks that every set must span.
+    pub rack_count: usize,
+    /// The nodes that can store a new replica now.
+    pub substitutes: Vec<NodeId>,
+    /// Whether further nodes may be about to return. A group that only lacks a rack then waits
+    /// instead of exceeding a node's share, so that the first machine of a rack does not get all.
+    pub awaits_nodes: bool,
+}
+
 impl Planner<'_> {
-    /// Replaces the replicas on evacuating nodes, the directory's first.
-    ///
-    /// A group without a leader cannot change its membership. It keeps its placement, which
-    /// routing and `region recover` need in order to find its replicas.
-    pub fn plan_repairs(&mut self, directory_leader: Option<NodeId>) {
-        let region_leaders = self.region_loads.iter().map(|load| load.leader);
-        let leaders = std::iter::once(directory_leader).chain(region_leaders);
-        for ((group, nodes), leader) in self.view.iter_groups().zip(leaders) {
-            if let Some(repaired_nodes) = leader.and_then(|leader| self.repair_set(nodes, leader)) {
-                self.set_nodes(group, repaired_nodes);
+    /// Returns the number of racks that a new replica set must span.
+    pub(super) fn count_available_racks(&self) -> usize {
+        let nodes = (self.nodes.iter())
+            .filter(|(_, load)| load.availability != Availability::Evacuating)
+            .map(|(&node, _)| node);
+        self.topology.count_racks(&Vec::from_iter(nodes))
+    }
+
+    /// Gives each group of `repairs` a full set in distinct racks, as far as `limits` allow.
+    pub fn plan_repairs(&mut self, repairs: &[Repair], limits: &RepairLimits) {
+        let mut repairs_by_survivors = BTreeMap::<_, Vec<_>>::new();
+        for repair in repairs {
+            let mut survivors = repair.nodes.clone();
+            survivors.retain(|node| !repair.lost_nodes.contains(node));
+            // Of two nodes in one rack, the one that leads more regions stays.
+            survivors.sort_by_key(|node| (Reverse(self.nodes[node].led_regions.len()), *node));
+            // The sets with the fewest survivors choose first.
+            let key = (survivors.len(), survivors);
+            repairs_by_survivors.entry(key).or_default().push(repair);
+        }
+        for ((_, survivors), repairs) in repairs_by_survivors {
+            let completed_nodes = self.complete_survivors(&survivors, limits);
+            for repair in repairs {
+                // Without a substitute, a lost node stays in the set, because it may return.
+                let nodes = (self.topology).fill_set(completed_nodes.clone(), &repair.nodes);
+                if nodes.len() >= repair.nodes.len() && !is_same_node_set(&nodes, &repair.nodes) {
+                    let leader = self.choose_leader(repair, &nodes);
+                    self.set_nodes(repair.group, rotate_to_leader(&nodes, leader));
+                }
             }
         }
     }
 
-    fn repair_set(&mut self, nodes: &[NodeId], leader: NodeId) -> Option<ReplicaNodes> {
-        let retained_nodes = self.topology.extend_set(
-            ReplicaNodes::new(),
-            nodes
-                .iter()
-                .filter(|node| self.nodes[node].availability != Availability::Evacuating),
-        );
-        if retained_nodes.len() == nodes.len() {
-            return None;
-        }
-        // Without a substitute, an evacuating node stays in the set, because it may return.
-        let completed_nodes = self.complete_set(retained_nodes);
-        let new_nodes = self.topology.extend_set(completed_nodes, nodes);
-        if new_nodes.len() < nodes.len() || is_same_node_set(&new_nodes, nodes) {
-            return None;
-        }
-        let new_leader = new_nodes.iter().min_by_key(|&&node| {
-            let load = &self.nodes[&node];
+    pub fn iter_changed_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.changes.keys().copied()
+    }
+
+    fn choose_leader(&self, repair: &Repair, nodes: &[NodeId]) -> NodeId {
+        let leader = nodes.iter().min_by_key(|&&node| {
             (
                 !self.is_eligible(node),
-                node != nodes[0],
-                node != leader,
-                load.led_regions.len(),
+                node != repair.nodes[0],
+                node != repair.leader,
+                self.nodes[&node].led_regions.len(),
             )
-        })?;
-        Some(rotate_to_leader(&new_nodes, *new_leader))
+        });
+        *leader.expect("a placement has a node")
     }
 
-    /// Adds the least used eligible nodes. The result is short if the machines run out.
-    pub(super) fn complete_set(&mut self, mut partial_set: ReplicaNodes) -> ReplicaNodes {
-        partial_set.sort_unstable();
-        if let Some(nodes) = self.completed_sets.get(&partial_set) {
-            return nodes.clone();
+    /// Returns a set from `survivors` and substitutes. It is short if the machines run out, or if a
+    /// rack that is alive has no substitute now.
+    fn complete_survivors(&self, survivors: &[NodeId], limits: &RepairLimits) -> ReplicaNodes {
+        let topology = &self.topology;
+        let limits_share = limits.awaits_nodes && survivors.len() == REPLICA_COUNT;
+        let mut candidates = limits.substitutes.clone();
+        if limits_share {
+            self.retain_below_share(&mut candidates);
         }
-        let mut nodes = partial_set.clone();
-        while nodes.len() < REPLICA_COUNT {
-            let candidates = self
-                .iter_eligible_nodes()
-                .filter(|&(node, _)| !self.topology.shares_machine(node, &nodes));
-            match candidates.min_by_key(|&(node, load)| {
-                (self.topology.shares_rack(node, &nodes), load.replica_count)
-            }) {
-                Some((node, _)) => nodes.push(node),
-                None => break,
-            }
+        self.sort_by_preference(&mut candidates);
+        let mut nodes = topology.extend_across_racks(ReplicaNodes::new(), survivors);
+        nodes = topology.extend_across_racks(nodes, &candidates);
+        let spans_all_racks = nodes.len() >= limits.rack_count;
+        nodes = topology.extend_set(nodes, survivors);
+        if spans_all_racks {
+            nodes = topology.extend_set(nodes, &candidates);
         }
-        self.completed_sets.insert(partial_set, nodes.clone());
         nodes
+    }
+
+    /// Keeps the `candidates` with fewer replicas than the regions per member of their rack.
+    fn retain_below_share(&self, candidates: &mut Vec<NodeId>) {
+        let get_rack = |node| self.topology.get_domain(node).rack_index;
+        let mut member_counts = vec![0; self.topology.get_index_limit()];
+        (self.view.iter_members()).for_each(|(node, _)| member_counts[get_rack(node)] += 1);
+        candidates.retain(|&node| {
+            let member_count = member_counts[get_rack(node)];
+            self.nodes[&node].replica_count * member_count < self.regions.len()
+        });
+    }
+
+    /// Orders `candidates` by their health, their replicas and then those of their machine.
+    fn sort_by_preference(&self, candidates: &mut [NodeId]) {
+        let get_machine = |node| self.topology.get_domain(node).machine_index;
+        let mut machine_counts = vec![0; self.topology.get_index_limit()];
+        for (&node, load) in &self.nodes {
+            machine_counts[get_machine(node)] += load.replica_count;
+        }
+        candidates.sort_by_cached_key(|&node| {
+            (
+                !self.can_lead(node),
+                self.nodes[&node].replica_count,
+                machine_counts[get_machine(node)],
+            )
+        });
+    }
+
+    /// Adds the least used eligible nodes to `nodes`. The result is short if the machines run out.
+    pub(super) fn complete_set(&self, nodes: ReplicaNodes) -> ReplicaNodes {
+        let mut candidates = Vec::from_iter(self.iter_eligible_nodes().map(|(node, _)| node));
+        self.sort_by_preference(&mut candidates);
+        (self.topology).fill_set(nodes, &candidates)
     }
 }

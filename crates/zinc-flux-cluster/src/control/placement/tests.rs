@@ -90,9 +90,7 @@ impl Scenario {
                 .iter()
                 .filter(|node| !self.dead_nodes.contains(node))
                 .collect();
-            let leader = (live_nodes.len() >= 2).then(|| *live_nodes[0]);
             RegionLoad {
-                leader,
                 tick_load,
                 is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
                 demand: Demand::for_region(
@@ -112,7 +110,7 @@ impl Scenario {
                 Availability::Eligible
             }
         });
-        planner.plan_repairs(Some(self.view.directory_nodes[1]));
+        self.plan_repairs(&mut planner);
         (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
         planner.plan_packing(10, true);
         planner.plan_moves(4);
@@ -128,6 +126,26 @@ impl Scenario {
             }
         }
         changes.len()
+    }
+
+    fn plan_repairs(&self, planner: &mut Planner) {
+        let is_live = |node: &NodeId| !self.dead_nodes.contains(node);
+        let repairs = self.view.iter_groups().filter_map(|(group, nodes)| {
+            let (live_nodes, lost_nodes): (ReplicaNodes, _) =
+                nodes.iter().copied().partition(is_live);
+            (live_nodes.len() == 2).then(|| Repair {
+                group,
+                leader: live_nodes[0],
+                nodes: nodes.clone(),
+                lost_nodes,
+            })
+        });
+        let limits = RepairLimits {
+            rack_count: planner.count_available_racks(),
+            substitutes: self.view.members.keys().copied().filter(is_live).collect(),
+            awaits_nodes: false,
+        };
+        planner.plan_repairs(&Vec::from_iter(repairs), &limits);
     }
 
     fn run_until_stable(&mut self) {

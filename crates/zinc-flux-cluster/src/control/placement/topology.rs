@@ -88,11 +88,16 @@ impl Topology {
         candidates: impl IntoIterator<Item = &'n NodeId>,
     ) -> ReplicaNodes {
         for node in candidates {
-            if !self.shares_rack(*node, &nodes) {
+            if nodes.len() < REPLICA_COUNT && !self.shares_rack(*node, &nodes) {
                 nodes = self.extend_set(nodes, [node]);
             }
         }
         nodes
+    }
+
+    /// Appends the `candidates` in unused racks, and then those on unused machines.
+    pub fn fill_set(&self, nodes: ReplicaNodes, candidates: &[NodeId]) -> ReplicaNodes {
+        self.extend_set(self.extend_across_racks(nodes, candidates), candidates)
     }
 
     /// Returns the number of racks that a replica set from `nodes` spans.

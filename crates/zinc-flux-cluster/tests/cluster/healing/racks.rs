@@ -94,14 +94,41 @@ fn a_move_chooses_no_follower_with_a_hung_disk() {
         region: REGION_0,
         nodes: nodes.iter().copied().map(NodeId).collect(),
     };
-    // The region has no replica in the rack of nodes 2 and 5.
-    cluster.execute_control(0, build_move(&[0, 1, 3])).unwrap();
-    cluster.run_for(Duration::from_secs(5));
+    // The region then has no replica in the rack of nodes 2 and 5.
+    let (node, state) = (NodeId(5), MemberState::Draining);
+    (cluster.execute_control(0, ControlRequest::SetMemberState { node, state })).unwrap();
     cluster.nodes[2].is_disk_stalled = true;
     cluster.run_for(Duration::from_secs(20));
+    cluster.execute_control(0, build_move(&[0, 1, 3])).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    let state = MemberState::Active;
+    (cluster.execute_control(0, ControlRequest::SetMemberState { node, state })).unwrap();
     let response = cluster.execute_control(0, build_move(&[1])).unwrap();
     let ControlResponse::Move { nodes, .. } = response else {
         panic!("expected a move, got {response:?}");
     };
     assert_eq!(nodes, [1, 0, 5].map(NodeId));
+}
+
+#[test]
+fn a_move_to_two_nodes_of_one_rack_is_refused() {
+    let mut cluster = start_world(6, 6);
+    let version = cluster.get_core(0).get_cluster_view().version;
+    for nodes in [&[0, 3][..], &[1, 2, 4]] {
+        let (region, nodes) = (REGION_0, nodes.iter().copied().map(NodeId).collect());
+        let result = cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes });
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("fewer than 3 racks"), "{message}");
+    }
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+}
+
+#[test]
+fn registry_shards_have_distinct_replica_sets() {
+    let status = start_world(6, 6).get_status(0);
+    let sets = status.shards.iter().map(|shard| &shard.group.replica_nodes);
+    assert_eq!(
+        (status.shards.len(), BTreeSet::from_iter(sets).len()),
+        (2, 2)
+    );
 }

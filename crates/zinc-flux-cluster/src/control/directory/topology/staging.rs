@@ -1,5 +1,6 @@
 //! Builds and places the regions that are added to a running world.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
@@ -125,22 +126,31 @@ pub(super) fn choose_nodes(
     for leader in sets.clone().map(|nodes| nodes[0]).chain(other_leaders) {
         *leader_counts.entry(leader).or_default() += 1;
     }
+    let topology = Topology::new(&view.members);
     let rank_set = |nodes: &ReplicaNodes| {
         let mut nodes = nodes.clone();
         let is_unusable = |node: &NodeId| !is_usable(view, observations, *node);
         nodes.sort_by_key(is_unusable);
         nodes.truncate(REPLICA_COUNT);
         let unusable_count = nodes.iter().copied().filter(is_unusable).count();
-        (2 * unusable_count < nodes.len())
-            .then(|| (unusable_count, leader_counts.get(&nodes[0]), nodes))
+        let rack_count = Reverse(topology.count_racks(&nodes));
+        (2 * unusable_count < nodes.len()).then(|| {
+            (
+                rack_count,
+                unusable_count,
+                leader_counts.get(&nodes[0]),
+                nodes,
+            )
+        })
     };
     let best_set = sets.filter_map(rank_set).min();
-    Some(best_set.or_else(|| rank_set(&view.directory_nodes))?.2)
+    Some(best_set.or_else(|| rank_set(&view.directory_nodes))?.3)
 }
 
 /// Returns the placement of a region that has `voter_nodes`, some of which `view` may lack.
 pub(super) fn complete_nodes(view: &ClusterView, voter_nodes: &[NodeId]) -> ReplicaNodes {
     let members = Vec::from_iter(view.iter_members().map(|(node, _)| node));
     let voters = voter_nodes.iter().filter(|node| members.contains(node));
-    Topology::new(&view.members).extend_set(ReplicaNodes::new(), voters.chain(&members))
+    let topology = Topology::new(&view.members);
+    topology.fill_set(topology.extend_set(ReplicaNodes::new(), voters), &members)
 }
