@@ -128,9 +128,9 @@ fn reports_a_parcel_only_on_the_word_of_its_receiver() {
 
 #[test]
 fn denies_no_account_while_the_registry_is_unreachable() {
-    let mut cluster = TestCluster::with_world(6, 6, 1.0);
+    let mut cluster = TestCluster::with_world(9, 9, 1.0);
     cluster.execute_operation(RegionId(2), mine_ore(5));
-    (3..6).for_each(|node| cluster.nodes[node].partition_index = 1);
+    (3..9).for_each(|node| cluster.nodes[node].partition_index = 1);
     assert_eq!(
         locate_account(&mut cluster, PLAYER, Some(RegionId(2))),
         Ok(Some((RegionId(2), None)))

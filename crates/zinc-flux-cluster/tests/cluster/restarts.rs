@@ -77,7 +77,7 @@ fn a_restart_is_unsafe_until_a_partner_that_is_down_has_been_replaced() {
     assert_eq!(check_restart(&mut cluster, 4), RestartCheck::default());
     cluster.kill_node(5);
     let blockers = check_restart(&mut cluster, 4).blockers;
-    let expected = "registry shard 0, registry shard 1, regions [3, 4, 5]: the replicas on nodes [5] are unreachable or catching up";
+    let expected = "registry shard 0, regions [3, 4, 5]: the replicas on nodes [5] are unreachable or catching up";
     assert_eq!(blockers, [expected]);
     assert_eq!(check_restart(&mut cluster, 1), RestartCheck::default());
     assert_eq!(check_restart(&mut cluster, 5), RestartCheck::default());

@@ -85,6 +85,7 @@ impl Healer {
     ) -> usize {
         let nodes = (view.members.keys().copied()).filter(|&node| {
             self.get_availability(view, observations, node) != Availability::Evacuating
+                && !observations.has_hung_disk(node)
         });
         topology.count_racks(&Vec::from_iter(nodes))
     }

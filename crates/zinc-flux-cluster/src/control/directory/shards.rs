@@ -85,8 +85,11 @@ pub(super) fn plan_shard_move(
             && count_shards(&placement.nodes) > 1
             && is_movable(shard.get_group(), &placement.nodes)
     })?;
-    let sets = list_usable_sets(view, observations, 0).into_iter();
-    let nodes = (sets.filter(|nodes| count_shards(nodes) == 0))
+    // An operator may have reserved the nodes of a pinned region for it.
+    let regions = view.regions.values().filter(|region| !region.is_pinned);
+    let nodes = (regions.map(|region| &region.nodes))
+        .filter(|nodes| count_shards(nodes) == 0)
+        .filter(|nodes| (nodes.iter()).all(|&node| is_usable(view, observations, node)))
         .min_by_key(|nodes| count_common_nodes(nodes, &view.directory_nodes))?;
     Some((shard.get_group(), nodes.clone()))
 }
