@@ -199,6 +199,23 @@ impl Plan {
         }
     }
 
+    /// Returns the time that `slow_physics` faults add to a tick of `region` at run time `time`.
+    pub fn get_added_tick_cost(&self, region: RegionId, time: Duration) -> Duration {
+        let costs = self.workload.faults.iter().filter_map(|fault| {
+            let FaultKind::SlowPhysics {
+                added_tick_cost_ms,
+                duration_s,
+            } = fault.kind
+            else {
+                return None;
+            };
+            let period = self.to_run_time(fault.at_s)..self.to_run_time(fault.at_s + duration_s);
+            (self.get_target_region(fault) == Some(region) && period.contains(&time))
+                .then(|| Duration::from_secs_f64(added_tick_cost_ms / 1e3))
+        });
+        costs.sum()
+    }
+
     /// Lists the target nodes of `fault` in ascending order. While the `leader` of a target region
     /// is unknown, every node is a candidate.
     pub fn list_target_nodes(&self, fault: &Fault, leader: Option<u32>) -> Vec<u32> {

@@ -25,6 +25,7 @@ const COST_SMOOTHING_DIVISOR: u32 = 16;
 
 /// What all threads of a node share.
 struct SharedState {
+    plan: Arc<Plan>,
     frame_loop: Mutex<FrameLoop>,
     output: Mutex<RingWriter>,
 }
@@ -90,6 +91,13 @@ impl Worker {
         let term = tick.get_term();
         timer.begin_tick();
         let observation = self.generator.run_tick(&mut tick, term, due, timer)?;
+        let added_cost = (self.shared.plan).get_added_tick_cost(due.region, due.begin_time);
+        if !added_cost.is_zero() {
+            let end_time = Instant::now() + added_cost;
+            while Instant::now() < end_time {
+                std::hint::spin_loop();
+            }
+        }
         timer.measure_work(|| {
             self.output_buffer.clear();
             encode_message(
@@ -118,6 +126,7 @@ impl TickThreads {
     pub fn new(plan: Arc<Plan>, node_index: u32, thread_count: usize) -> io::Result<Self> {
         let output_file = io::stdout().as_fd().try_clone_to_owned()?.into();
         let shared = SharedState {
+            plan: plan.clone(),
             frame_loop: Mutex::new(FrameLoop::new(plan.clone(), node_index)),
             output: Mutex::new(RingWriter::open(&output_file)?),
         };

@@ -32,6 +32,8 @@ pub(crate) enum PhysicsFault {
 struct RunningTick {
     /// The run time at which the physics returns.
     end_time: Duration,
+    /// The time that `slow_physics` faults add.
+    added_cost: Duration,
     has_panicked: bool,
     tick: RegionTick,
     observation: TickObservation,
@@ -44,6 +46,8 @@ pub(crate) struct Host {
     frame_loop: FrameLoop,
     generator: TickGenerator,
     running_ticks: Vec<RunningTick>,
+    /// The run time until which slow physics occupies the host's only tick thread.
+    busy_end_time: Duration,
     added_regions: AddedRegions,
 }
 
@@ -55,6 +59,7 @@ impl Host {
             frame_loop: FrameLoop::new(environment.plan.clone(), context.id.0),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
+            busy_end_time: Duration::ZERO,
             added_regions: AddedRegions::default(),
         }
     }
@@ -63,7 +68,7 @@ impl Host {
     pub fn get_next_timeout(&self) -> Duration {
         let end_times = self.running_ticks.iter().map(|running| running.end_time);
         end_times
-            .chain(self.frame_loop.get_next_timeout())
+            .chain((self.frame_loop.get_next_timeout()).map(|time| time.max(self.busy_end_time)))
             .chain(self.added_regions.get_next_timeout())
             .fold(Duration::MAX, Duration::min)
     }
@@ -113,7 +118,9 @@ impl Host {
         let run_time = environment.to_run_time(context.time);
         self.added_regions
             .run_ticks(environment, context, core, now);
-        while let Some(due) = self.frame_loop.poll_tick(run_time) {
+        while self.busy_end_time <= run_time
+            && let Some(due) = self.frame_loop.poll_tick(run_time)
+        {
             match core.begin_tick(now, due.region) {
                 Ok(tick) => self.run_physics(environment, context, core, tick, due),
                 Err(TickError::Backpressure { .. }) => {
@@ -188,11 +195,17 @@ impl Host {
         context
             .coverage
             .add_count(FaultPath::LinkThrottled, is_throttled.into());
+        let added_cost = (environment.plan).get_added_tick_cost(due.region, due.begin_time);
         let normal_end_time = due.begin_time
+            + added_cost
             + environment
                 .options
                 .max_tick_duration
                 .mul_f64(context.rng.f64());
+        if !added_cost.is_zero() {
+            // The next frame must find this tick returned.
+            self.busy_end_time = normal_end_time + Duration::from_micros(1);
+        }
         let (end_time, has_panicked) = match self.physics_faults.get(&due.region) {
             Some(&PhysicsFault::HangUntil(time)) => (normal_end_time.max(time), false),
             Some(&PhysicsFault::PanicUntil(time)) => (normal_end_time, due.begin_time < time),
@@ -200,6 +213,7 @@ impl Host {
         };
         self.running_ticks.push(RunningTick {
             end_time,
+            added_cost,
             has_panicked,
             tick,
             observation,
@@ -228,7 +242,7 @@ impl RunningTick {
         let cost = TICK_COST_PER_VALUE
             * self.tick.get_cell_count()
             * self.tick.get_quantities().len() as u32;
-        match core.commit_tick(now, self.tick.seal(cost)) {
+        match core.commit_tick(now, self.tick.seal(cost + self.added_cost)) {
             Ok(_) => context.record_observation(Observation::Tick(self.observation.into())),
             Err(_) => context.coverage.mark_path(FaultPath::StaleTickRefused),
         }

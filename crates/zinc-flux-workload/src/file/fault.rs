@@ -143,6 +143,13 @@ pub enum FaultKind {
         #[serde(default = "get_default_max_pause_ms")]
         max_pause_ms: f64,
     },
+    /// Each tick of the region in `owner_of_region` computes longer, on whichever node leads it.
+    SlowPhysics {
+        /// Time added to each tick.
+        added_tick_cost_ms: f64,
+        /// Length of the fault.
+        duration_s: f64,
+    },
     /// SIGTERM, one node per interval.
     RollingRestart {
         /// Time between consecutive nodes.
@@ -221,6 +228,7 @@ impl FaultKind {
             | Self::DiskLatency { duration_s, .. }
             | Self::ProcessPause { duration_s }
             | Self::CpuSteal { duration_s, .. }
+            | Self::SlowPhysics { duration_s, .. }
             | Self::Partition { duration_s, .. }
             | Self::OneWayPartition { duration_s, .. }
             | Self::NetworkDegradation(NetworkDegradation { duration_s, .. }) => duration_s,

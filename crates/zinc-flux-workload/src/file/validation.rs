@@ -332,6 +332,13 @@ impl Workload {
             fault.kind,
             FaultKind::Partition { .. } | FaultKind::OneWayPartition { .. }
         );
+        require(
+            !matches!(fault.kind, FaultKind::SlowPhysics { .. })
+                || matches!(fault.target, Some(FaultTarget::OwnerOfRegion(_))),
+            "target",
+            fault.target,
+            "owner_of_region, which names the region of slow_physics",
+        )?;
         let Some(target) = fault.target else {
             let has_default = matches!(
                 fault.kind,
@@ -396,6 +403,9 @@ impl Workload {
                 require_within("percent", percent, 0.1..=99.0)?;
                 require_within("max_pause_ms", max_pause_ms, 1.0..=1e5)
             }
+            FaultKind::SlowPhysics {
+                added_tick_cost_ms, ..
+            } => require_within("added_tick_cost_ms", added_tick_cost_ms, 0.0..=1e4),
             FaultKind::RollingRestart { interval_s, .. } => {
                 require_within("interval_s", interval_s, TIME_RANGE)
             }

@@ -68,6 +68,7 @@ fn can_disable_leader(plan: &Plan, fault: &FaultObservation) -> bool {
         Some(
             FaultKind::DiskLatency { .. }
                 | FaultKind::CpuSteal { .. }
+                | FaultKind::SlowPhysics { .. }
                 | FaultKind::NetworkDegradation(_)
                 | FaultKind::RollingRestart { .. }
                 | FaultKind::WallClockStep { .. }
