@@ -4,27 +4,37 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use zinc_flux::CheckpointMode::{Covered, Exact};
 use zinc_flux::cluster::control::{ControlRequest, ControlResponse};
-use zinc_flux::world::WorldDefinition;
 use zinc_flux::{
-    Flux, Kernel, LinkId, Node, NodeId, QuantityId, RegionContents, RegionDefinition, RegionId,
-    Request, Response, SchedulerOptions, Tick, TickContext, TickRate, WorldPlan, run_scheduler,
+    Flux, Kernel, LinkId, Node, NodeId, OpenTick, QuantityId, RegionContents, RegionDefinition,
+    Request, Response, SchedulerOptions, Tick, TickContext, WorldPlan, run_scheduler,
 };
 
 use crate::physics::{Cells, Change, Physics, Result};
-use crate::world::{NODE_COUNT, REGION_COUNT, Side, WorldOptions, get_tick_hz};
+use crate::world::{NODE_COUNT, REGION_COUNT, Side, WorldOptions};
 
 const CREATION_TIMEOUT: Duration = Duration::from_secs(120);
 
-struct Borders {
+pub struct Borders {
     /// The link of each [`Side`].
     links: [LinkId; 4],
     accepted_amounts: Vec<u64>,
 }
 
-struct TickCells<'a> {
-    tick: &'a mut Tick,
-    borders: &'a mut Borders,
+impl Borders {
+    pub fn new(options: WorldOptions, tick: &OpenTick) -> Self {
+        let find_link = |side| tick.find_link(options.get_neighbor(tick.get_region_id(), side));
+        Self {
+            links: Side::ALL.map(|side| find_link(side).expect("a torus has all four borders")),
+            accepted_amounts: vec![0; options.width as usize],
+        }
+    }
+}
+
+pub struct TickCells<'a> {
+    pub tick: &'a mut OpenTick,
+    pub borders: &'a mut Borders,
 }
 
 impl Cells for TickCells<'_> {
@@ -73,13 +83,19 @@ impl Cells for TickCells<'_> {
     }
 
     fn change_field(&mut self, change: Change, quantity: QuantityId, amounts: &[u64]) -> Result {
-        Ok(match change {
-            Change::Source => self
-                .tick
-                .apply_deferred_sources(quantity, "sunlight", 0, amounts),
-            Change::Sink => self
-                .tick
-                .apply_deferred_sinks(quantity, "radiation", 0, amounts),
+        let mode = self.tick.get_quantities()[usize::from(quantity.0)].checkpoint_mode;
+        let tick = &mut *self.tick;
+        Ok(match (change, mode) {
+            (Change::Source, Exact) => {
+                tick.apply_deferred_sources(quantity, "sunlight", 0, amounts)
+            }
+            (Change::Sink, Exact) => tick.apply_deferred_sinks(quantity, "radiation", 0, amounts),
+            (Change::Source, Covered) => {
+                tick.apply_rewindable_sources(quantity, "sunlight", 0, amounts)
+            }
+            (Change::Sink, Covered) => {
+                tick.apply_rewindable_sinks(quantity, "radiation", 0, amounts)
+            }
         }?)
     }
 }
@@ -93,13 +109,8 @@ impl Kernel for RiverKernel {
     type State = (Physics, Borders);
 
     fn create_state(&self, tick: &Tick) -> Self::State {
-        let region = tick.get_region_id();
-        let find_link = |side| tick.find_link(self.options.get_neighbor(region, side));
-        let borders = Borders {
-            links: Side::ALL.map(|side| find_link(side).expect("a torus has all four borders")),
-            accepted_amounts: vec![0; self.options.width as usize],
-        };
-        (Physics::new(self.options, region), borders)
+        let physics = Physics::new(self.options, tick.get_region_id());
+        (physics, Borders::new(self.options, tick))
     }
 
     fn run_tick(
@@ -127,17 +138,8 @@ pub fn spawn_scheduler(node: &Node, options: WorldOptions, tick_count: Arc<Atomi
 }
 
 pub fn create_world(node: &Node, options: WorldOptions) -> anyhow::Result<()> {
-    let mut definition = WorldDefinition::generate(
-        "rivers",
-        options.list_quantities(),
-        &options.get_grid(),
-        TickRate::from_hz(1.0)?,
-    )?;
-    for (region, parameters) in (0..).map(RegionId).zip(&mut definition.regions) {
-        parameters.tick_rate = TickRate::from_hz(get_tick_hz(region))?;
-    }
     let plan = WorldPlan {
-        definition,
+        definition: options.define_world()?,
         node_count: NODE_COUNT,
         initial_leaders: (0..REGION_COUNT)
             .map(|region| NodeId(region % NODE_COUNT))

@@ -4,6 +4,8 @@
 mod host;
 mod physics;
 mod plain;
+mod scene_benchmark;
+mod scenes;
 mod usage;
 mod world;
 
@@ -14,9 +16,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use zinc_flux::{ClusterLayout, IoMetrics, Node, NodeConfig, NodeId, get_node_config_path};
 
+use crate::scenes::Scene;
 use crate::usage::Usage;
 use crate::world::{NODE_COUNT, WorldOptions};
 
@@ -34,6 +37,10 @@ struct Arguments {
     /// The parent of the nodes' temporary data directories. It should be on a disk.
     #[arg(long, default_value = ".")]
     data_dir: PathBuf,
+    /// Instead of the comparison, runs these scenes, or all, in both modes on the ledger alone. The
+    /// seconds are then simulated.
+    #[arg(long, num_args = 0.., value_name = "SCENE")]
+    scenes: Option<Vec<Scene>>,
     /// Runs the node of this configuration file, as a child process.
     #[arg(long, hide = true)]
     node_config: Option<PathBuf>,
@@ -46,6 +53,15 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     if arguments.plain || arguments.node_config.is_some() {
         return run_child(&arguments);
+    }
+    if let Some(scenes) = &arguments.scenes {
+        let scenes = if scenes.is_empty() {
+            Scene::value_variants()
+        } else {
+            scenes
+        };
+        let seconds = [arguments.warmup_s, arguments.duration_s];
+        return scene_benchmark::print_scene_costs(scenes, arguments.world, seconds);
     }
     let directory = tempfile::tempdir_in(&arguments.data_dir)?;
     ClusterLayout::for_loopback(NODE_COUNT as usize)?.write(directory.path(), |_| ())?;

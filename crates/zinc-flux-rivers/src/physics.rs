@@ -136,10 +136,11 @@ impl Physics {
     }
 
     fn diffuse_heat(&mut self, cells: &mut impl Cells) -> Result {
-        self.compute_deltas(
-            cells.get_cells(HEAT),
+        compute_deltas(
+            (cells.get_cells(HEAT), self.options.width as usize),
             |west, east| (west - east) / 8,
             |north, south| (north - south) / 8,
+            &mut self.deltas,
         );
         cells.apply_deltas(HEAT, &self.deltas)?;
         for side in Side::ALL {
@@ -158,10 +159,11 @@ impl Physics {
 
     /// Moves a quarter of each cell east, and spreads the gas north and south.
     fn advect_gas(&mut self, cells: &mut impl Cells, gas: QuantityId) -> Result {
-        self.compute_deltas(
-            cells.get_cells(gas),
+        compute_deltas(
+            (cells.get_cells(gas), self.options.width as usize),
             |west, _| west >> 2,
             |north, south| (north - south) / 16,
+            &mut self.deltas,
         );
         self.send_east(cells, gas, |amount| amount >> 2)?;
         cells.apply_deltas(gas, &self.deltas)
@@ -225,35 +227,34 @@ impl Physics {
         );
         cells.send(Side::East, quantity, &self.amounts)
     }
+}
 
-    /// Sets each cell's delta from the flux across its interior faces, eastward and southward.
-    fn compute_deltas(
-        &mut self,
-        values: &[u64],
-        get_east_flux: impl Fn(i64, i64) -> i64,
-        get_south_flux: impl Fn(i64, i64) -> i64,
-    ) {
-        let width = self.options.width as usize;
-        let get_row = |row: usize| &values[row * width..][..width];
-        let get_east_flux = |pair: &[u64]| get_east_flux(pair[0] as i64, pair[1] as i64);
-        for (row, deltas) in self.deltas.chunks_exact_mut(width).enumerate() {
-            // At an edge the row is its own neighbor, which gives no flux.
-            let (north, center, south) = (
-                get_row(row.saturating_sub(1)),
-                get_row(row),
-                get_row((row + 1).min(width - 1)),
-            );
-            for (((delta, &north), &center), &south) in
-                deltas.iter_mut().zip(north).zip(center).zip(south)
-            {
-                *delta = get_south_flux(north as i64, center as i64)
-                    - get_south_flux(center as i64, south as i64);
-            }
-            deltas[0] -= get_east_flux(center);
-            for (delta, triple) in deltas[1..].iter_mut().zip(center.windows(3)) {
-                *delta += get_east_flux(triple) - get_east_flux(&triple[1..]);
-            }
-            deltas[width - 1] += get_east_flux(&center[width - 2..]);
+/// Sets each cell's delta from the flux across its interior faces, eastward and southward.
+pub fn compute_deltas(
+    (values, width): (&[u64], usize),
+    get_east_flux: impl Fn(i64, i64) -> i64,
+    get_south_flux: impl Fn(i64, i64) -> i64,
+    deltas: &mut [i64],
+) {
+    let get_row = |row: usize| &values[row * width..][..width];
+    let get_east_flux = |pair: &[u64]| get_east_flux(pair[0] as i64, pair[1] as i64);
+    for (row, deltas) in deltas.chunks_exact_mut(width).enumerate() {
+        // At an edge the row is its own neighbor, which gives no flux.
+        let (north, center, south) = (
+            get_row(row.saturating_sub(1)),
+            get_row(row),
+            get_row((row + 1).min(width - 1)),
+        );
+        for (((delta, &north), &center), &south) in
+            deltas.iter_mut().zip(north).zip(center).zip(south)
+        {
+            *delta = get_south_flux(north as i64, center as i64)
+                - get_south_flux(center as i64, south as i64);
         }
+        deltas[0] -= get_east_flux(center);
+        for (delta, triple) in deltas[1..].iter_mut().zip(center.windows(3)) {
+            *delta += get_east_flux(triple) - get_east_flux(&triple[1..]);
+        }
+        deltas[width - 1] += get_east_flux(&center[width - 2..]);
     }
 }

@@ -1,7 +1,7 @@
 //! The world: three rows of three regions on a torus, at 60, 1 and 0.1 Hz. A node leads one column.
 
-use zinc_flux::world::{CellLayout, GridLayout, Topology};
-use zinc_flux::{QuantityDefinition, QuantityId, RegionId};
+use zinc_flux::world::{CellLayout, GridLayout, Topology, WorldDefinition};
+use zinc_flux::{CheckpointMode, QuantityDefinition, QuantityId, RegionId, TickRate};
 
 pub const NODE_COUNT: u32 = 3;
 pub const TICK_HZ_BY_ROW: [f64; 3] = [60.0, 1.0, 0.1];
@@ -24,6 +24,9 @@ pub struct WorldOptions {
     /// Adds sunlight to every cell, and radiates heat from it, in every tick.
     #[arg(long)]
     pub sunlight: bool,
+    /// `exact` or `covered`, for every quantity. In covered mode, the sunlight is rewindable.
+    #[arg(long, default_value_t)]
+    pub checkpoint_mode: CheckpointMode,
 }
 
 /// One of a region's four borders.
@@ -87,10 +90,24 @@ impl WorldOptions {
         (0..self.material_count).map(|index| QuantityId(FIELD_NAMES.len() as u16 + index))
     }
 
-    pub fn list_quantities(&self) -> Vec<QuantityDefinition> {
+    fn list_quantities(&self) -> Vec<QuantityDefinition> {
         let materials = (0..self.material_count).map(|index| format!("material_{index}"));
         let names = FIELD_NAMES.into_iter().map(String::from).chain(materials);
-        names.map(QuantityDefinition::new).collect()
+        let define_quantity = |name| QuantityDefinition {
+            checkpoint_mode: self.checkpoint_mode,
+            ..QuantityDefinition::new(name)
+        };
+        names.map(define_quantity).collect()
+    }
+
+    pub fn define_world(&self) -> anyhow::Result<WorldDefinition> {
+        let (quantities, tick_rate) = (self.list_quantities(), TickRate::from_hz(1.0)?);
+        let mut definition =
+            WorldDefinition::generate("rivers", quantities, &self.get_grid(), tick_rate)?;
+        for (region, parameters) in (0..).map(RegionId).zip(&mut definition.regions) {
+            parameters.tick_rate = TickRate::from_hz(get_tick_hz(region))?;
+        }
+        Ok(definition)
     }
 
     /// Returns the row of the conveyor that carries `material` east.
