@@ -152,7 +152,8 @@ impl TickGenerator {
         let mut net_units = 0_u64;
         for &quantity in &self.plan.active_quantities {
             let group_index = self.plan.get_group_index(quantity.0.into());
-            let fraction = self.plan.workload.quantities[group_index].source_fraction;
+            let group = &self.plan.workload.quantities[group_index];
+            let fraction = group.source_fraction;
             if fraction == 0.0 {
                 continue;
             }
@@ -175,8 +176,24 @@ impl TickGenerator {
                 net_units = (net_units.wrapping_add(sum_amounts(sources)))
                     .wrapping_sub(sum_amounts(&self.sink_amounts));
             });
-            tick.apply_deferred_sources(quantity, "sunlight", source_cell as u32, sources)?;
-            tick.apply_deferred_sinks(quantity, "radiation", sink_cell as u32, &self.sink_amounts)?;
+            let [apply_sources, apply_sinks] = match group.has_rewindable_sources {
+                true => [
+                    OpenTick::apply_rewindable_sources,
+                    OpenTick::apply_rewindable_sinks,
+                ],
+                false => [
+                    OpenTick::apply_deferred_sources,
+                    OpenTick::apply_deferred_sinks,
+                ],
+            };
+            apply_sources(tick, quantity, "sunlight", source_cell as u32, sources)?;
+            apply_sinks(
+                tick,
+                quantity,
+                "radiation",
+                sink_cell as u32,
+                &self.sink_amounts,
+            )?;
         }
         Ok(net_units)
     }

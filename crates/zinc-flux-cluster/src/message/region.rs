@@ -142,6 +142,8 @@ pub(crate) enum RegionPeerRequest {
     /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
     /// the quantities that the region lacks. Returns `Committed`.
     AddQuantities(Vec<(QuantityDefinition, u64)>),
+    /// Like `AddQuantities`, and adopts the registry's checkpoint modes if their revision is new.
+    UpdateRegistry(Vec<(QuantityDefinition, u64)>, u64),
     /// Appends the marker unless the region has reached its epoch. Returns `Cut`. All deliveries
     /// below the given epoch are complete.
     TakeCut(CutMarker, u64),
@@ -221,7 +223,8 @@ impl AnyRegionRequest {
             Self::Peer(
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
-                | RegionPeerRequest::AddQuantities(_),
+                | RegionPeerRequest::AddQuantities(_)
+                | RegionPeerRequest::UpdateRegistry(..),
             ) => phase != RegionPhase::Sealed,
             _ => phase == RegionPhase::Active || self.get_cut_epoch().is_some(),
         }

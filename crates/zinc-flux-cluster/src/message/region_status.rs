@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{BorderShape, RegionSet, RegionShape};
-use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, RegionPhase, TickRate};
+use zinc_flux_ledger::{
+    AccountId, FrequentCheckpoint, QuantityId, Refusal, RegionId, RegionPhase, TickRate,
+};
 
 /// A region is fast if its tick period is at most this.
 pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
@@ -23,6 +25,10 @@ pub struct RegionStatus {
     pub tick_cost: Duration,
     /// The number of quantities in the region's registry.
     pub quantity_count: u16,
+    /// The directory's revision of the region's checkpoint modes, or `None` after a restore.
+    pub checkpoint_mode_revision: Option<u64>,
+    /// What the leader has checkpointed in most of its recent ticks.
+    pub frequent_checkpoints: Vec<FrequentCheckpoint>,
     /// The number of cells.
     pub cell_count: u32,
     /// The sequence number of the latest committed command.

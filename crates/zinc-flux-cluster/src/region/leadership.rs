@@ -138,6 +138,7 @@ impl Leadership {
         }
         let mut leader = (self.leader.take()).ok_or(TickError::AlreadyOpen { region })?;
         context.slices.begin_tick(context.now.monotonic);
+        (leader.get_frequent_checkpoints()).clone_into(&mut self.schedule.frequent_checkpoints);
         // A host that ticks back to back must not starve the queued commands.
         let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
         (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
@@ -426,6 +427,7 @@ impl Leadership {
             | Peer(
                 RegionPeerRequest::ExecuteCommands(_)
                 | RegionPeerRequest::AddQuantities(_)
+                | RegionPeerRequest::UpdateRegistry(..)
                 | RegionPeerRequest::ReplayCommands(..)
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::ListAccounts(_)

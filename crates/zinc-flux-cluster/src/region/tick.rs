@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use zinc_flux_ledger::{OpenTick, RegionId, RegionLeader, SealedTick, TickRate};
+use zinc_flux_ledger::{
+    FrequentCheckpoint, OpenTick, RegionId, RegionLeader, SealedTick, TickRate,
+};
 
 use super::commit_latency::smooth_duration;
 use super::tick_outcomes::TickStart;
@@ -27,6 +29,8 @@ pub(super) struct TickSchedule {
     /// The smoothed duration of a tick; zero until the second one.
     pub tick_cost: Duration,
     has_ticked: bool,
+    /// A copy of the leader's, for a status that is read while a tick holds the leader.
+    pub frequent_checkpoints: Vec<FrequentCheckpoint>,
     pub pause_deadline: Option<Duration>,
 }
 

@@ -260,6 +260,9 @@ fn execute_write(
         Public(RegionRequest::Keyed(key, change)) => {
             execute_keyed_change(leader, key, &change, unix_time_ms, is_resent)?
         }
+        Peer(RegionPeerRequest::UpdateRegistry(registry, mode_revision)) => leader
+            .update_registry(&registry, mode_revision)
+            .map_err(RequestError::from_invalid)?,
         Peer(RegionPeerRequest::AddQuantities(registry)) => leader
             .add_quantities(&registry)
             .map_err(RequestError::from_invalid)?,

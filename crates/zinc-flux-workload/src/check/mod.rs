@@ -212,8 +212,12 @@ impl Checker {
             return result;
         };
         if (self.plan.workload.quantities.iter()).any(|group| group.source_fraction > 0.0) {
+            let mut groups = self.plan.workload.quantities.iter();
+            let is_rewindable = groups.any(|group| group.has_rewindable_sources);
             for (index, cut) in final_cut.values().enumerate() {
-                if self.timelines[index].gaps.is_empty() {
+                // A new leader cancels an amount of rewindable sources that no host observes.
+                let timeline = &self.timelines[index];
+                if timeline.gaps.is_empty() && !(is_rewindable && timeline.has_changed_leader) {
                     cuts::check_sources(cut, self.net_source_units[index], &mut result);
                 }
             }

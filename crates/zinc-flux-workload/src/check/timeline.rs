@@ -55,6 +55,9 @@ pub(crate) struct Timeline {
     last_effective: (u64, u64),
     /// The first number of each run of ticks that took effect but was not recorded.
     pub gaps: Vec<u64>,
+    /// The first term that was observed, and whether any other was.
+    first_term: Option<u64>,
+    pub has_changed_leader: bool,
     /// Effective ticks that their host was told are discarded, by term. Nothing continues from the
     /// last term, so they are contradictions only once a later term has an effective tick.
     disputed_verdicts: Vec<(u64, Verdict)>,
@@ -67,11 +70,14 @@ impl Timeline {
             terms: BTreeMap::new(),
             last_effective: (0, 0),
             gaps: Vec::new(),
+            first_term: None,
+            has_changed_leader: false,
             disputed_verdicts: Vec::new(),
         }
     }
 
     fn get_term_mut(&mut self, term: u64, generation: Generation) -> &mut Term {
+        self.has_changed_leader |= *self.first_term.get_or_insert(term) != term;
         self.terms.entry(term).or_insert_with(|| Term {
             generation,
             base_tick_number: u64::MAX,

@@ -8,6 +8,7 @@ mod overrides;
 mod validation;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::CheckpointMode;
 
 pub use fault::{Fault, FaultKind, FaultTarget, NetworkDegradation};
 pub use overrides::apply_override;
@@ -257,6 +258,12 @@ pub struct QuantityGroup {
     /// Fraction of the cells that get a deferred source or sink in each tick.
     #[serde(default)]
     pub source_fraction: f64,
+    /// Whether the sources and sinks of `source_fraction` are rewindable instead.
+    #[serde(default)]
+    pub has_rewindable_sources: bool,
+    /// The checkpoint mode of each quantity.
+    #[serde(default)]
+    pub checkpoint_mode: CheckpointMode,
 }
 
 impl QuantityGroup {
