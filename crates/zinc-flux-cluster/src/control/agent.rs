@@ -14,6 +14,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use super::access::AccessMonitor;
 use super::empty_disk::EmptyDiskMarker;
 use super::executor::DirectiveExecutor;
+use super::partner_silence::PartnerSilence;
 use super::protocol::{ControlResult, DIRECTORY_LEADER};
 use super::readiness::RequiredGroups;
 use super::replica::{proves_existence, summarize_replica};
@@ -49,6 +50,7 @@ pub(super) struct Agent {
     pub has_reached_directory: bool,
     pub access: AccessMonitor,
     pub config_status: ConfigStatus,
+    pub partner_silence: PartnerSilence,
     cache: ViewCache,
     empty_disk: EmptyDiskMarker,
     executor: DirectiveExecutor,
@@ -73,6 +75,7 @@ impl Agent {
             has_reached_directory: false,
             access: AccessMonitor::default(),
             config_status: ConfigStatus::default(),
+            partner_silence: PartnerSilence::default(),
             empty_disk: EmptyDiskMarker::new(&cache.view, node_values),
             cache,
             executor: DirectiveExecutor::default(),
@@ -129,8 +132,11 @@ impl Agent {
         is_expedited
     }
 
-    pub fn begin_shutdown(&mut self, context: &Context) {
+    pub fn begin_shutdown(&mut self, context: &mut Context) {
+        PartnerSilence::announce_shutdown(context);
         self.is_stopping = true;
+        // The process may end before the directory answers a pending report.
+        self.pending_report = None;
         self.next_report_time = context.now.monotonic;
     }
 
@@ -300,6 +306,8 @@ impl Agent {
     ) -> NodeReport {
         let mut report = NodeReport {
             view_version: self.cache.view.version,
+            boot_id: self.boot_id,
+            is_stopping: self.is_stopping,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
             has_empty_disk: self.empty_disk.is_set,
@@ -381,6 +389,8 @@ impl Agent {
                 });
             }
         }
+        report.silent_partners =
+            (self.partner_silence).list_silent_nodes(context, &report.led_groups);
         if self.has_started_regions {
             self.tick_meter
                 .measure_rates(context, &mut report.led_groups);

@@ -16,6 +16,7 @@ mod inspection;
 mod observations;
 mod operation;
 mod overview;
+mod partner_silence;
 mod placement;
 mod protocol;
 mod readiness;
@@ -292,6 +293,11 @@ impl Control {
             Peer(PeerRequest::PushView(update)) => {
                 self.agent
                     .handle_pushed_view(context, reply_to.node, &update);
+                Ok(Some(ControlResponse::Done))
+            }
+            Peer(PeerRequest::AnnounceShutdown) => {
+                (self.agent.partner_silence)
+                    .record_announcement(context.now.monotonic, reply_to.node);
                 Ok(Some(ControlResponse::Done))
             }
             Peer(PeerRequest::FetchView(version)) => {

@@ -80,6 +80,8 @@ pub(crate) enum PeerRequest {
     },
     /// Records that this removal has sealed the region. Returns `DiskSynced`.
     RecordSeal(RegionId, Removal),
+    /// Tells a node with a replica of one of the sender's groups that the sender is shutting down.
+    AnnounceShutdown,
 }
 
 /// The result of a request between nodes.
@@ -103,6 +105,12 @@ pub enum PeerResponse {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub(crate) view_version: LogId,
+    /// Distinguishes the process from earlier ones with the same node ID.
+    pub(crate) boot_id: u64,
+    /// Whether the process is shutting down, so that its end is no crash.
+    pub(crate) is_stopping: bool,
+    /// The present and the requested members of the led groups that are silent without an announcement.
+    pub(crate) silent_partners: BTreeSet<NodeId>,
     /// The highest audit epoch of the regions that the node leads.
     pub(crate) max_epoch: u64,
     /// False while the node shuts down or its disk is slow.
@@ -179,7 +187,7 @@ pub(crate) struct GroupReport {
 /// The next step towards a group's intended placement, for its leader to execute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Directive {
-    /// The nodes always include the leader, which leaves a group only after a transfer.
+    /// If the nodes lack the leader, it transfers the leadership to the first that can take it.
     SetNodes(GroupId, ReplicaNodes),
     TransferLeadership(GroupId, NodeId),
     /// For the first of a new shard's nodes.
