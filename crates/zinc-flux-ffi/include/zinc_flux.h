@@ -730,6 +730,11 @@ ZfStatus zf_reply_get_claim(const struct ZfReply *reply,
 // or the status of the request. A region serves no command while its tick is open.
 ZfStatus zf_reply_wait(struct ZfReply *reply, uint32_t timeout_ms);
 
+// Reads how long to wait before the commands of `reply` are submitted again. It is positive only if
+// their region is overloaded and has not admitted them. This attempt then had no effect, although
+// `zf_reply_wait` returned `ZF_STATUS_UNAVAILABLE`.
+ZfStatus zf_reply_get_retry_delay_ms(const struct ZfReply *reply, uint32_t *delay_ms);
+
 // Reads the result of the command at `command_index`. The status is `ZF_STATUS_OK` for a refusal
 // too. After `ZF_STATUS_UNAVAILABLE` or `ZF_STATUS_KEY_EXPIRED` the command may have taken effect,
 // so a new key could apply it twice.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use zinc_flux::{
     Account, AccountId, AccountLookup, ClaimStatus, CommandOutcome, CommandReply, OperationOutput,
-    Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult, Response,
+    Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestError, RequestResult,
+    Response,
 };
 
 use crate::account::{ZfStateView, copy_balances};
@@ -286,6 +287,28 @@ pub extern "C" fn zf_reply_wait(reply: Option<&mut ZfReply>, timeout_ms: u32) ->
             reply.state = ReplyState::Complete(Box::new(result));
         }
         reply.get_response().map(drop)
+    })
+}
+
+/// Reads how long to wait before the commands of `reply` are submitted again. It is positive only if
+/// their region is overloaded and has not admitted them. This attempt then had no effect, although
+/// `zf_reply_wait` returned `ZF_STATUS_UNAVAILABLE`.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_get_retry_delay_ms(
+    reply: Option<&ZfReply>,
+    delay_ms: Option<&mut MaybeUninit<u32>>,
+) -> ZfStatus {
+    run_call(|| {
+        let reply = require_pointer("reply", reply)?;
+        let delay = match &reply.state {
+            ReplyState::Complete(result) => match **result {
+                Err(RequestError::NotAdmitted { retry_after, .. }) => retry_after,
+                _ => Duration::ZERO,
+            },
+            ReplyState::Pending(_) => return reply.get_response().map(drop),
+        };
+        require_pointer("delay_ms", delay_ms)?.write(delay.as_millis() as u32);
+        Ok(())
     })
 }
 

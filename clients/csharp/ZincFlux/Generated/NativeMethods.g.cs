@@ -97,6 +97,9 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_reply_wait(nint reply, uint timeoutMs);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_reply_get_retry_delay_ms(nint reply, uint* delayMs);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_reply_get_command_result(nint reply, nuint commandIndex, CommandResult* result);
 
     [DllImport(LibraryName, ExactSpelling = true)]

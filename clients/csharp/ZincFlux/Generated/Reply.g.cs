@@ -91,6 +91,25 @@ unsafe partial struct Reply
         return NativeMethods.zf_reply_wait(lease.Pointer, timeoutMs);
     }
 
+    /// <summary>Reads how long to wait before the commands of <c>reply</c> are submitted again. It is positive only if
+    /// their region is overloaded and has not admitted them. This attempt then had no effect, although
+    /// <c>zf_reply_wait</c> returned <c>ZF_STATUS_UNAVAILABLE</c>.</summary>
+    public uint GetRetryDelayMs()
+    {
+        TryGetRetryDelayMs(out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetRetryDelayMs"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetRetryDelayMs(out uint delayMs)
+    {
+        using var lease = _handle.Acquire();
+        uint output;
+        Status status = NativeMethods.zf_reply_get_retry_delay_ms(lease.Pointer, &output);
+        delayMs = status == Status.Ok ? output : default!;
+        return status;
+    }
+
     /// <summary>Reads the result of the command at <c>command_index</c>. The status is <c>ZF_STATUS_OK</c> for a refusal
     /// too. After <c>ZF_STATUS_UNAVAILABLE</c> or <c>ZF_STATUS_KEY_EXPIRED</c> the command may have taken effect,
     /// so a new key could apply it twice.</summary>

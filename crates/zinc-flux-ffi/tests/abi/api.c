@@ -392,6 +392,33 @@ static void test_quantizer(void) {
   zf_quantizer_free(quantizer);
 }
 
+// An open tick keeps the commands from being executed, so that they exhaust their caller's credit.
+static void test_overload(const ZfNode* node) {
+  static const uint8_t value[60000];
+  const ZfOperation put = {
+      .kind = ZF_OPERATION_PUT, .key = "large", .value = value, .value_length = sizeof(value)};
+  ZfCommand commands[200];
+  for (size_t index = 0; index < 200; index++) {
+    commands[index] = (ZfCommand){.caller = "test", .operations = &put, .operation_count = 1};
+    CHECK_OK(zf_node_generate_command_key(node, &commands[index].key));
+  }
+  ZfReply* replies[2] = {NULL, NULL};
+  uint32_t delay_ms = 0;
+  ZfTick* tick = begin_tick(node, 0);
+  CHECK_OK(zf_node_submit_commands(node, 0, commands, 199, &replies[0]));
+  CHECK_OK(zf_node_submit_commands(node, 0, &commands[199], 1, &replies[1]));
+  CHECK_FAILURE(zf_reply_get_retry_delay_ms(replies[0], &delay_ms), PENDING, "pending");
+  CHECK_FAILURE(zf_reply_wait(replies[1], kTimeoutMs), UNAVAILABLE, "did not execute");
+  CHECK_OK(zf_reply_get_retry_delay_ms(replies[1], &delay_ms));
+  CHECK(delay_ms > 0);
+  CHECK_OK(zf_tick_roll_back(tick, false));
+  CHECK_OK(zf_reply_wait(replies[0], kTimeoutMs));
+  CHECK_OK(zf_reply_get_retry_delay_ms(replies[0], &delay_ms));
+  CHECK(delay_ms == 0);
+  zf_reply_free(replies[0]);
+  zf_reply_free(replies[1]);
+}
+
 int main(int argument_count, char** arguments) {
   CHECK(argument_count == 2);
   ZfNode* node = test_start_and_creation(arguments[1]);
@@ -407,6 +434,7 @@ int main(int argument_count, char** arguments) {
   test_audit(node);
   test_trade(node);
   test_quantizer();
+  test_overload(node);
 
   ZfReply* replies[2] = {NULL, NULL};
   CHECK_OK(zf_node_read_account(node, 1, kAccount, &replies[0]));

@@ -153,29 +153,40 @@ impl RegionState {
 
     /// Encodes everything except the retained cuts. Equal states have equal snapshots.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        append_fields(
-            self.encode_head(),
-            &self.fields,
-            &self.links,
-            &self.encode_sections(),
-        )
+        let mut head = self.encode_head();
+        head.reserve(self.feed.measure_bytes() + self.keys.measure_bytes());
+        write_value(&(&self.keys, self.command_count, &self.feed), &mut head);
+        self.write_tail(&mut head);
+        append_fields(head, &self.fields, &self.links, &self.encode_sections())
     }
 
-    /// Like [`encode_snapshot`](Self::encode_snapshot), but takes no time per cell until the result is
-    /// encoded.
+    /// Like [`encode_snapshot`](Self::encode_snapshot), but takes no time per cell or per command until
+    /// the result is encoded.
     pub fn capture_snapshot(&self) -> LazySnapshot {
-        let (head, fields, links) = (self.encode_head(), self.fields.clone(), self.links.clone());
+        let (mut head, fields, links) =
+            (self.encode_head(), self.fields.clone(), self.links.clone());
         let sections = self.encode_sections();
-        let estimated_bytes = head.len() + estimate_field_bytes(&fields) + sections.len();
-        let encode = move || append_fields(head, &fields, &links, &sections).into();
+        let commands = (self.keys.clone(), self.command_count, self.feed.clone());
+        let mut tail = Vec::new();
+        self.write_tail(&mut tail);
+        let remaining_bytes = self.feed.measure_bytes()
+            + self.keys.measure_bytes()
+            + tail.len()
+            + estimate_field_bytes(&fields)
+            + sections.len();
+        let estimated_bytes = head.len() + remaining_bytes;
+        let encode = move || {
+            head.reserve(remaining_bytes);
+            write_value(&commands, &mut head);
+            head.extend_from_slice(&tail);
+            append_fields(head, &fields, &links, &sections).into()
+        };
         LazySnapshot::new(estimated_bytes, Box::new(encode))
     }
 
-    /// Encodes the part of a snapshot that precedes the fields.
+    /// Encodes the part of a snapshot that precedes the keys and the feed.
     fn encode_head(&self) -> Vec<u8> {
-        let mut snapshot =
-            Vec::with_capacity(self.feed.measure_bytes() + self.keys.measure_bytes());
-        snapshot.push(FORMAT_VERSION);
+        let mut snapshot = vec![FORMAT_VERSION];
         write_value(&self.id, &mut snapshot);
         write_value(&self.cell_count, &mut snapshot);
         write_value(&self.host_parameters, &mut snapshot);
@@ -192,21 +203,22 @@ impl RegionState {
         write_value(&self.reported_recovery_count, &mut snapshot);
         write_value(&self.initial_totals, &mut snapshot);
         write_value(&self.reasons, &mut snapshot);
-        write_value(&self.keys, &mut snapshot);
-        write_value(&self.command_count, &mut snapshot);
-        write_value(&self.feed, &mut snapshot);
-        write_value(&self.history, &mut snapshot);
-        write_value(&self.topology, &mut snapshot);
-        write_value(&self.deliveries, &mut snapshot);
-        write_value(&self.held_messages, &mut snapshot);
-        write_value(&self.default_bounds, &mut snapshot);
-        write_value(&self.is_tick_rate_overridden, &mut snapshot);
-        write_value(&self.topology.skipped_accounts, &mut snapshot);
-        write_value(&self.topology.inherited_regions, &mut snapshot);
-        write_value(&self.topology.removal, &mut snapshot);
-        write_value(&self.topology.frozen_feeds, &mut snapshot);
-        write_value(&self.list_arrivals(None, usize::MAX), &mut snapshot);
         snapshot
+    }
+
+    /// Encodes the part of a snapshot between the feed and the fields.
+    fn write_tail(&self, snapshot: &mut Vec<u8>) {
+        write_value(&self.history, snapshot);
+        write_value(&self.topology, snapshot);
+        write_value(&self.deliveries, snapshot);
+        write_value(&self.held_messages, snapshot);
+        write_value(&self.default_bounds, snapshot);
+        write_value(&self.is_tick_rate_overridden, snapshot);
+        write_value(&self.topology.skipped_accounts, snapshot);
+        write_value(&self.topology.inherited_regions, snapshot);
+        write_value(&self.topology.removal, snapshot);
+        write_value(&self.topology.frozen_feeds, snapshot);
+        write_value(&self.list_arrivals(None, usize::MAX), snapshot);
     }
 
     fn encode_sections(&self) -> Vec<u8> {

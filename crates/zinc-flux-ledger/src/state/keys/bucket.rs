@@ -133,6 +133,9 @@ pub(super) struct Bucket {
     /// Whether no row was appended since the latest `drop_large_outcomes`.
     #[serde(skip)]
     pub is_trimmed: bool,
+    /// The smallest and the greatest key, if every row was pushed and none was removed.
+    #[serde(skip)]
+    key_range: Option<(CommandKey, CommandKey)>,
 }
 
 fn serialize_rows<S: Serializer>(rows: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -153,6 +156,7 @@ impl Bucket {
             index: HashTable::new(),
             indexed_bytes: 0,
             is_trimmed: false,
+            key_range: None,
         }
     }
 
@@ -202,6 +206,8 @@ impl Bucket {
         self.is_trimmed = false;
         let rows = Arc::make_mut(&mut self.rows);
         let start_offset = rows.len();
+        let key_range = self.key_range.or((start_offset == 0).then_some((key, key)));
+        self.key_range = key_range.map(|(first, last)| (first.min(key), last.max(key)));
         let mut outcome_bytes = Vec::new();
         if !matches!(result.outcome, CommandOutcome::Applied { outputs } if outputs.is_empty()) {
             write_value(result.outcome, &mut outcome_bytes);
@@ -224,6 +230,7 @@ impl Bucket {
     /// Removes the last row, for which `push_row` returned `usage`.
     pub fn pop_row(&mut self, usage: Usage) {
         self.usage -= usage;
+        self.key_range = None;
         Arc::make_mut(&mut self.rows).truncate(self.usage.byte_count);
         if self.indexed_bytes > self.usage.byte_count {
             (self.index, self.indexed_bytes) = Default::default();
@@ -273,6 +280,7 @@ impl Bucket {
 
     /// Removes all rows but the last `key_count`.
     pub fn retain_last_rows(&mut self, key_count: usize) {
+        self.key_range = None;
         let mut reader = Reader::new(&self.rows);
         let mut rows = Vec::new();
         while let Ok((suffix, result)) = read_row(&mut reader, self.first_tick) {
@@ -304,8 +312,10 @@ impl Bucket {
             bytes[ID_BYTES..].copy_from_slice(suffix);
             CommandKey(u128::from_be_bytes(bytes))
         });
-        (keys.map(|key| (key, key)))
-            .reduce(|(first, last), (key, _)| (first.min(key), last.max(key)))
+        self.key_range.or_else(|| {
+            (keys.map(|key| (key, key)))
+                .reduce(|(first, last), (key, _)| (first.min(key), last.max(key)))
+        })
     }
 
     /// Checks the invariant of a decoded bucket.

@@ -32,6 +32,8 @@ use crate::{
 const MIN_AGE_MS: u64 = MIN_KEY_RETENTION_MS + 2000;
 /// A key that is dated further ahead was accepted while most of the replicas' clocks were wrong.
 const MAX_PLAUSIBLE_LEAD_MS: u64 = 120_000;
+/// Most commands are executed within this time from the start of their bucket's dates.
+const MAX_CURRENT_KEY_AGE_MS: u64 = 750;
 /// `trusted_time_ms` recovers this fraction, inverted, of the elapsed time when it lags.
 const CATCH_UP_DIVISOR: u64 = 16;
 
@@ -118,6 +120,9 @@ pub(crate) struct KeyTable {
     undated_buckets: Vec<BucketId>,
     #[serde(skip)]
     usage: Usage,
+    /// The buckets that kept their index at the latest reading, because further keys were likely.
+    #[serde(skip)]
+    current_buckets: Vec<BucketId>,
 }
 
 /// Returns whether a table retains keys only for `MIN_AGE_MS`.
@@ -329,6 +334,14 @@ impl KeyTable {
         for bucket_id in self.undated_buckets.drain(..) {
             if let Some(bucket) = self.buckets.get_mut(&bucket_id) {
                 bucket.insertion_time_ms = Some(self.elapsed_ms);
+                self.current_buckets.push(bucket_id);
+            }
+        }
+        let current_dates =
+            clock.unix_time_ms.saturating_sub(MAX_CURRENT_KEY_AGE_MS)..=clock.unix_time_ms;
+        let is_old = |bucket_id: &mut BucketId| !current_dates.contains(&bucket_id.get_time_ms());
+        for bucket_id in self.current_buckets.extract_if(.., is_old) {
+            if let Some(bucket) = self.buckets.get_mut(&bucket_id) {
                 bucket.release_memory();
             }
         }

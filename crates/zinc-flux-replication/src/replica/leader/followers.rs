@@ -21,6 +21,8 @@ use crate::{NodeId, ReplicaId};
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// During a handover, more unacknowledged data than this is left to the regular retransmission.
 const MAX_RESEND_BYTES: usize = 256 << 10;
+/// A lazy follower gets its deferred entries early once they have about this size.
+const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 /// A follower whose node is silent for longer catches up from a snapshot.
 const MAX_RETENTION_SILENCE: Duration = Duration::from_secs(5);
 /// Nodes with large regions, and so with a stall allowance, also take longer to restart.
@@ -286,6 +288,14 @@ impl Followers {
             return false;
         }
         let (group, last_index) = (consensus.group, consensus.raft.raft_log.last_index());
+        // The nodes handle a flush in one step each, so it must stay small.
+        let sent_index = consensus
+            .get_progress(self.followers[index].member.replica)
+            .next_idx
+            - 1;
+        if is_large_flush(consensus, sent_index) {
+            return false;
+        }
         let previous_index = self.followers[index].deferred_index.replace(last_index);
         if previous_index.is_none() {
             context.lazy_scheduler.defer_group(lazy_node, group);
@@ -492,4 +502,18 @@ fn is_small_suffix(consensus: &Consensus, index: u64) -> bool {
             .map(|entry| entry.data.len())
             .sum::<usize>()
             <= MAX_RESEND_BYTES
+}
+
+/// Returns whether the entries after `index` exceed `MAX_DEFERRED_BYTES`, judged by the smaller of the
+/// last two. A single large entry, such as a field checkpoint, may wait.
+fn is_large_flush(consensus: &Consensus, index: u64) -> bool {
+    let (log, last_index) = (consensus.raft.store(), consensus.raft.raft_log.last_index());
+    let entry_count = last_index.saturating_sub(index);
+    if entry_count < 2 || last_index < log.get_base_index() + 2 {
+        return false;
+    }
+    let sizes = log
+        .iter_after(last_index - 2)
+        .map(|entry| entry.data.len() as u64);
+    sizes.min().unwrap_or(0) * entry_count > MAX_DEFERRED_BYTES
 }
