@@ -1,10 +1,11 @@
-//! The JSON types of the Zinc Flux HTTP API, shared by the server and its clients.
+//! The JSON types and binary messages of the Zinc Flux HTTP API, shared by the server and its clients.
 //!
 //! Invariant: every amount and total is a decimal string, because totals exceed 2^53. Request
 //! types refuse unknown fields, so that a misspelled precondition is never ignored.
 
 mod admin;
 mod audit;
+pub mod binary;
 mod cluster_file;
 mod command;
 mod decimal;

@@ -1,4 +1,4 @@
-//! The command stream: JSON Lines in both directions, on an upgraded HTTP/1.1 connection.
+//! The command stream: JSON Lines or [binary](crate::binary) messages, on an upgraded HTTP/1.1 connection.
 //!
 //! A client sends one [`Command`](crate::Command) per line. Commands are numbered from 0, and each
 //! gets exactly one result, in any order. An empty line has no number and gets an empty reply.
@@ -10,7 +10,7 @@ use crate::{CommandResult, Problem};
 
 /// The path at which a connection is upgraded.
 pub const COMMAND_STREAM_PATH: &str = "/v1/commands/stream";
-/// The value of the `Upgrade` header.
+/// The value of the `Upgrade` header for JSON Lines.
 pub const COMMAND_STREAM_PROTOCOL: &str = "zinc-flux-commands";
 
 /// One line from the node. It has a result, a leader, or no field.

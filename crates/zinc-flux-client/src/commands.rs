@@ -6,14 +6,16 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::timeout;
-use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
+use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, binary};
 
 use crate::capacity::Capacity;
 use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
 use crate::dispatcher::{Dispatcher, create_region_error};
 use crate::pending::{PendingCommand, create_unknown_outcome};
-use crate::transport::encode_json;
 use crate::{Client, ClientConfig, ClientError};
+
+/// A command with one or two moves fits.
+const TYPICAL_MESSAGE_BYTES: usize = 96;
 
 /// Returns a new idempotency key, dated by the system clock.
 pub fn generate_command_key() -> CommandKey {
@@ -41,18 +43,18 @@ fn encode_command(command: &Command) -> Result<EncodedCommand, ClientError> {
         let message = format!("key {} is not a UUIDv7", command.key);
         return Err(ClientError::Invalid(message));
     }
-    let json = encode_json(command);
-    if json.len() > MAX_COMMAND_BYTES {
-        let message = format!(
+    let mut message = Vec::with_capacity(TYPICAL_MESSAGE_BYTES);
+    binary::encode_command(command, &mut message);
+    if message.len() > MAX_COMMAND_BYTES {
+        return Err(ClientError::Invalid(format!(
             "the command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
-            json.len()
-        );
-        return Err(ClientError::Invalid(message));
+            message.len()
+        )));
     }
     Ok(EncodedCommand {
         region: command.region,
         get_count: command.count_gets(),
-        json,
+        message,
     })
 }
 

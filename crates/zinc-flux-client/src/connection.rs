@@ -8,26 +8,26 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::{Buf, BytesMut};
 use reqwest::{Method, StatusCode, Upgraded};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT, MAX_BODY_BYTES};
 use zinc_flux_api::{
-    BatchResponse, BatchResult, COMMAND_STREAM_PATH, COMMAND_STREAM_PROTOCOL, CommandResult,
-    LeaderHint, StreamReply,
+    BatchResponse, BatchResult, COMMAND_STREAM_PATH, CommandResult, LeaderHint, StreamReply, binary,
 };
 
 use crate::ClientError;
 use crate::dispatcher::create_queue_timeout_error;
 use crate::routes::NodeUrl;
-use crate::transport::{ApiRequest, Transport, create_transport_error, decode_json};
+use crate::transport::{ApiRequest, Transport, create_transport_error, decode_json, encode_json};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 const BODY_PREFIX: &[u8] = br#"{"commands":["#;
 const BODY_SUFFIX: &[u8] = b"]}";
-/// The JSON of one command, so that it fits in a batch.
+/// The message of one command. No valid command is nearly as large, in either encoding.
 pub(crate) const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - BODY_PREFIX.len() - BODY_SUFFIX.len();
 /// Each unanswered batch occupies a connection, so batches are sent at most this often.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,7 +41,16 @@ pub(crate) type AttemptResult = Result<CommandResult, ClientError>;
 pub(crate) struct EncodedCommand {
     pub region: u32,
     pub get_count: usize,
-    pub json: Vec<u8>,
+    pub message: Vec<u8>,
+}
+
+impl EncodedCommand {
+    fn convert_to_json(&self) -> Result<Vec<u8>, ClientError> {
+        let command = binary::decode_command(&self.message[binary::LENGTH_BYTES..], Vec::new());
+        Ok(encode_json(&command.map_err(|error| {
+            ClientError::Invalid(error.to_string())
+        })?))
+    }
 }
 
 pub(crate) struct Attempt {
@@ -87,7 +96,7 @@ impl Connection {
     /// Returns `None` if something between the client and the node does not support the upgrade.
     async fn open_stream(&self) -> Result<Option<Upgraded>, ClientError> {
         let request =
-            ApiRequest::new(Method::GET, COMMAND_STREAM_PATH).with_upgrade(COMMAND_STREAM_PROTOCOL);
+            ApiRequest::new(Method::GET, COMMAND_STREAM_PATH).with_upgrade(binary::PROTOCOL);
         let response = (self.transport.send_unmonitored(&self.url, &request).await)
             .map_err(|error| create_transport_error(&self.url, &*error))?;
         match response.status() {
@@ -136,8 +145,10 @@ impl Connection {
         loop {
             let mut bytes = Vec::new();
             for line in receive_lines(&mut lines).await {
-                bytes.extend_from_slice(line.as_ref().map_or(&[], |attempt| &attempt.command.json));
-                bytes.push(b'\n');
+                let message = line
+                    .as_ref()
+                    .map(|attempt| attempt.command.message.as_slice());
+                bytes.extend_from_slice(message.unwrap_or(&binary::PING));
             }
             writer.write_all(&bytes).await?;
             writer.flush().await?;
@@ -149,30 +160,35 @@ impl Connection {
 
     async fn read_replies(
         &self,
-        reader: impl AsyncRead + Unpin,
+        mut reader: impl AsyncRead + Unpin,
     ) -> Result<Infallible, ClientError> {
-        let (mut reader, mut line) = (
-            BufReader::with_capacity(READ_BUFFER_BYTES, reader),
-            Vec::new(),
-        );
+        let mut bytes = BytesMut::new();
         loop {
-            line.clear();
-            (reader.read_until(b'\n', &mut line).await)
+            bytes.reserve(READ_BUFFER_BYTES);
+            let byte_count = (reader.read_buf(&mut bytes).await)
                 .map_err(|error| create_transport_error(&self.url, &error))?;
-            if line.last() != Some(&b'\n') {
+            if byte_count == 0 {
                 let error = std::io::Error::other("the node closed the command stream");
                 return Err(create_transport_error(&self.url, &error));
             }
-            let reply: StreamReply = decode_json(&line)?;
-            self.send_event(match (reply.applied, reply.problem, reply.leader) {
-                (Some(result), ..) => ConnectionEvent::Results(reply.indexes, Ok(result)),
-                (_, Some(problem), _) => {
-                    ConnectionEvent::Results(reply.indexes, Err(ClientError::Problem(problem)))
-                }
-                (.., Some(hint)) => ConnectionEvent::Leader(hint),
-                _ => ConnectionEvent::Alive,
-            });
+            while let Some(body) = binary::find_body(&bytes) {
+                let reply = binary::decode_reply(body)
+                    .map_err(|error| ClientError::MalformedResponse(error.to_string()))?;
+                bytes.advance(binary::LENGTH_BYTES + body.len());
+                self.report_reply(reply);
+            }
         }
+    }
+
+    fn report_reply(&self, reply: StreamReply) {
+        self.send_event(match (reply.applied, reply.problem, reply.leader) {
+            (Some(result), ..) => ConnectionEvent::Results(reply.indexes, Ok(result)),
+            (_, Some(problem), _) => {
+                ConnectionEvent::Results(reply.indexes, Err(ClientError::Problem(problem)))
+            }
+            (.., Some(hint)) => ConnectionEvent::Leader(hint),
+            _ => ConnectionEvent::Alive,
+        });
     }
 
     /// A batch holds the commands of one region, so that an unavailable region delays no other.
@@ -229,10 +245,17 @@ impl Connection {
                     self.send_event(ConnectionEvent::Results(vec![index], Err(error)));
                     continue;
                 }
-                if !batch.has_capacity(&command) {
+                let json = match command.convert_to_json() {
+                    Ok(json) => json,
+                    Err(error) => {
+                        self.send_event(ConnectionEvent::Results(vec![index], Err(error)));
+                        continue;
+                    }
+                };
+                if !batch.has_capacity(&json, command.get_count) {
                     requests.spawn(self.clone().post_batch(std::mem::take(&mut batch)));
                 }
-                batch.push_command(index, &command);
+                batch.push_command(index, &json, command.get_count);
             }
             if batch.indexes.is_empty() {
                 continue;
@@ -302,19 +325,19 @@ struct Batch {
 }
 
 impl Batch {
-    fn has_capacity(&self, command: &EncodedCommand) -> bool {
+    fn has_capacity(&self, json: &[u8], get_count: usize) -> bool {
         self.indexes.is_empty()
             || (self.indexes.len() < MAX_BATCH_COMMAND_COUNT
-                && self.get_count + command.get_count <= MAX_BATCH_GET_COUNT
-                && self.elements.len() + command.json.len() < MAX_COMMAND_BYTES)
+                && self.get_count + get_count <= MAX_BATCH_GET_COUNT
+                && self.elements.len() + json.len() < MAX_COMMAND_BYTES)
     }
 
-    fn push_command(&mut self, index: u64, command: &EncodedCommand) {
+    fn push_command(&mut self, index: u64, json: &[u8], get_count: usize) {
         if !self.indexes.is_empty() {
             self.elements.push(b',');
         }
-        self.elements.extend_from_slice(&command.json);
+        self.elements.extend_from_slice(json);
         self.indexes.push(index);
-        self.get_count += command.get_count;
+        self.get_count += get_count;
     }
 }

@@ -84,6 +84,7 @@ impl PendingCommand {
     pub fn record_error(&mut self, error: &Arc<ClientError>) {
         self.may_have_executed |= match &**error {
             ClientError::Problem(problem) => matches!(problem.status, 410 | 500..),
+            ClientError::Invalid(_) => false,
             _ => true,
         };
         self.latest_error = Some(error.clone());

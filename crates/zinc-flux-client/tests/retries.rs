@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 use zinc_flux_client::api::limits::MAX_BATCH_GET_COUNT;
-use zinc_flux_client::api::{Command, Operation};
+use zinc_flux_client::api::{Command, Operation, binary};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 const SWITCHING_PROTOCOLS: u16 = 101;
@@ -34,13 +34,15 @@ async fn serve_stream(
     mut socket: BufReader<TcpStream>,
     get_status: Responder,
 ) -> std::io::Result<()> {
-    let (mut line, mut indexes, mut unanswered_get_count) = (String::new(), 0.., 0);
-    while socket.read_line(&mut line).await? > 0 {
+    let (mut indexes, mut unanswered_get_count) = (0.., 0);
+    loop {
+        let mut body = vec![0; socket.read_u32_le().await? as usize];
+        socket.read_exact(&mut body).await?;
         if unanswered_get_count >= MAX_BATCH_GET_COUNT {
             return std::future::pending().await;
         }
         let mut reply = json!({});
-        if let Ok(command) = serde_json::from_str::<Command>(&std::mem::take(&mut line)) {
+        if let Ok(command) = binary::decode_command(&body, Vec::new()) {
             let index = indexes.next();
             if let Some(status) = get_status(&command) {
                 reply = build_result(status);
@@ -49,9 +51,10 @@ async fn serve_stream(
                 unanswered_get_count += command.count_gets();
             }
         }
-        socket.write_all(format!("{reply}\n").as_bytes()).await?;
+        let mut message = Vec::new();
+        binary::encode_reply(&serde_json::from_value(reply)?, &mut message);
+        socket.write_all(&message).await?;
     }
-    Ok(())
 }
 
 async fn serve_request(

@@ -64,3 +64,8 @@ fn accepted_snapshots_round_trip() {
 fn recovered_logs_are_contiguous() {
     check_target(fuzz::fuzz_log);
 }
+
+#[test]
+fn accepted_stream_messages_round_trip() {
+    check_target(fuzz::fuzz_stream);
+}

@@ -5,6 +5,7 @@
 
 mod packets;
 mod samples;
+mod stream;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use zinc_flux_storage::decode_batch_payload;
 
 pub use packets::{fuzz_message, fuzz_packet};
 use samples::{LEDGER_SAMPLES, LOG_SAMPLE};
+pub use stream::fuzz_stream;
 
 /// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
 fn select_sample<'a, T>(samples: &'a [T], input: &'a [u8]) -> (&'a T, &'a [u8]) {

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::session::Session;
+use super::stream::StreamEncoding;
 
 pub(super) struct ConnectionTable {
     permits: Arc<Semaphore>,
@@ -26,16 +27,16 @@ pub(super) struct Connection {
     table: Arc<ConnectionTable>,
     id: u64,
     /// The caller whose request has turned the connection into a command stream.
-    stream_session: Arc<OnceLock<Session>>,
+    upgrade: Arc<OnceLock<(Session, StreamEncoding)>>,
 }
 
 impl Connection {
-    pub fn request_upgrade(&self, session: Session) {
-        self.stream_session.get_or_init(|| session);
+    pub fn request_upgrade(&self, session: Session, encoding: StreamEncoding) {
+        self.upgrade.get_or_init(|| (session, encoding));
     }
 
-    pub fn get_stream_session(&self) -> Option<Session> {
-        self.stream_session.get().cloned()
+    pub fn get_upgrade(&self) -> Option<(Session, StreamEncoding)> {
+        self.upgrade.get().cloned()
     }
 
     pub fn exempt_from_eviction(&self) {
@@ -85,7 +86,7 @@ impl ConnectionTable {
         let connection = Connection {
             table: self.clone(),
             id,
-            stream_session: Arc::default(),
+            upgrade: Arc::default(),
         };
         let future = serve_connection(connection.clone());
         let mut unauthenticated = self.lock_unauthenticated();

@@ -24,7 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use super::connections::{Connection, ConnectionTable};
 use super::router::build_router;
 use super::session::{ServerState, Session};
-use super::stream::{ClientSocket, CommandStreams};
+use super::stream::{ClientSocket, CommandStreams, StreamEncoding};
 use crate::NodeHandle;
 use crate::listener::Listener;
 
@@ -165,20 +165,22 @@ impl Acceptor {
         } else {
             (self.serve_requests(stream, connection).await?, None)
         };
-        if let Some((session, mut input)) = upgrade {
+        if let Some((session, encoding, mut input)) = upgrade {
             let socket = ClientSocket::new(tcp, tls, &mut input)?;
-            self.streams.serve_stream(session, socket, input).await;
+            self.streams
+                .serve_stream(session, encoding, socket, input)
+                .await;
         }
         Ok(())
     }
 
-    /// If the last request has upgraded the connection to a command stream, returns its caller and
+    /// If the last request has upgraded the connection to a command stream, returns its caller, its encoding and
     /// the input that followed it.
     async fn serve_requests(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Connection,
-    ) -> io::Result<Option<(Session, Vec<u8>)>> {
+    ) -> io::Result<Option<(Session, StreamEncoding, Vec<u8>)>> {
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
@@ -195,8 +197,8 @@ impl Acceptor {
             .serve_connection(TokioIo::new(&mut stream), service);
         (&mut http).await.map_err(io::Error::other)?;
         let input = http.into_parts().read_buf;
-        if let Some(session) = connection.get_stream_session() {
-            return Ok(Some((session, input.into())));
+        if let Some((session, encoding)) = connection.get_upgrade() {
+            return Ok(Some((session, encoding, input.into())));
         }
         // Closing with unread input resets the connection, and the client would lose a refusal.
         timeout(

@@ -15,8 +15,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT};
 use zinc_flux_api::{
-    self as api, BatchRequest, BatchResponse, BatchResult, COMMAND_STREAM_PROTOCOL, CommandRequest,
-    CommandResult, LEADER_HEADER, RouteTable, Scope, StreamReply,
+    self as api, BatchRequest, BatchResponse, BatchResult, CommandRequest, CommandResult,
+    LEADER_HEADER, RouteTable, Scope, StreamReply,
 };
 use zinc_flux_cluster::{RegionRequest, RegionResponse};
 use zinc_flux_ledger::{
@@ -26,6 +26,7 @@ use zinc_flux_ledger::{
 use super::{ApiError, ApiResult, JsonBody, Registry, Session, encode_nodes, expect_response};
 use crate::http::connections::Connection;
 use crate::http::operations::decode_operation;
+use crate::http::stream::StreamEncoding;
 
 const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT);
 
@@ -142,6 +143,7 @@ pub async fn execute_batch(
 /// Upgrades the connection to a command stream, which needs `Upgrade: zinc-flux-commands`.
 ///
 /// After status 101, send one `Command` per line. Each line from the node is a `StreamReply`.
+/// `Upgrade: zinc-flux-binary-commands` selects the binary encoding of the same messages.
 #[utoipa::path(get, path = "/v1/commands/stream",
     responses((status = SWITCHING_PROTOCOLS, body = StreamReply, content_type = "application/x-ndjson")))]
 pub async fn open_stream(
@@ -149,22 +151,25 @@ pub async fn open_stream(
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
 ) -> impl IntoResponse {
-    let mut protocols = headers.get_all(UPGRADE).into_iter();
-    let status = if protocols.any(|protocol| protocol == COMMAND_STREAM_PROTOCOL) {
-        connection.request_upgrade(session);
+    let values = (headers.get_all(UPGRADE).into_iter()).filter_map(|value| value.to_str().ok());
+    let protocols = Vec::from_iter(values.flat_map(|value| value.split(',')).map(str::trim));
+    let [binary_protocol, json_protocol] = StreamEncoding::ALL.map(StreamEncoding::get_protocol);
+    let encoding = (StreamEncoding::ALL.into_iter())
+        .find(|encoding| protocols.contains(&encoding.get_protocol()));
+    let status = if let Some(encoding) = encoding {
+        connection.request_upgrade(session, encoding);
         Ok(StatusCode::SWITCHING_PROTOCOLS)
     } else {
-        let detail = format!("the header `Upgrade: {COMMAND_STREAM_PROTOCOL}` is required");
+        let detail =
+            format!("the header `Upgrade` is required, with {binary_protocol} or {json_protocol}");
         Err(ApiError::new(
             StatusCode::UPGRADE_REQUIRED,
             "upgrade_required",
             detail,
         ))
     };
-    (
-        [(CONNECTION, "upgrade"), (UPGRADE, COMMAND_STREAM_PROTOCOL)],
-        status,
-    )
+    let protocol = encoding.map_or(json_protocol, StreamEncoding::get_protocol);
+    ([(CONNECTION, "upgrade"), (UPGRADE, protocol)], status)
 }
 
 /// Returns the node to which each region's commands are best sent. It needs no directory.

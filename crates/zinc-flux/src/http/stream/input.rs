@@ -1,4 +1,4 @@
-//! Turns the lines of one stream into requests.
+//! Turns the messages of one stream into requests.
 //!
 //! Invariant: a command gets the document that it would get over plain HTTP. The token and the rate
 //! are checked at each read, so a revocation applies to open streams.
@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zinc_flux_api::limits::MAX_BODY_BYTES;
-use zinc_flux_api::{self as api, Scope, StreamReply};
+use zinc_flux_api::{self as api, Scope, StreamReply, binary};
 use zinc_flux_ledger::Command;
 
+use super::StreamEncoding;
 use super::batches::BatchBuilder;
 use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
 use super::parser::{parse_command, parse_moves};
@@ -33,39 +34,42 @@ pub(super) struct Input {
     pub requires_drain: bool,
     has_ended: bool,
     session: Session,
+    encoding: StreamEncoding,
     token_check_time: Option<Instant>,
     next_index: u64,
-    /// Lines that the window did not admit, and the start of an incomplete one.
+    /// Messages that the window did not admit, and the start of an incomplete one.
     bytes: Vec<u8>,
-    has_lines: bool,
+    has_messages: bool,
     /// The memory of `bytes`.
     reservation: Option<BodyReservation>,
 }
 
 impl Input {
     pub fn new(session: Session, output: SharedOutput, bytes: Vec<u8>) -> Self {
+        let encoding = output.lock().encoding;
         Self {
             output,
+            encoding,
             is_readable: true,
             requires_drain: true,
             has_ended: false,
             session,
             token_check_time: None,
             next_index: 0,
-            has_lines: bytes.contains(&b'\n'),
+            has_messages: encoding.has_message(&bytes, 0),
             bytes,
             reservation: None,
         }
     }
 
     pub fn has_pending_input(&self) -> bool {
-        self.is_readable || self.has_lines
+        self.is_readable || self.has_messages
     }
 
     /// Returns whether the stream is closed, or the client has ended it and has every reply.
     pub fn is_finished(&self) -> bool {
         let output = self.output.lock();
-        !output.is_open() || (self.has_ended && !self.has_lines && output.is_idle())
+        !output.is_open() || (self.has_ended && !self.has_messages && output.is_idle())
     }
 
     /// Reads at most `buffer.len()` bytes, and appends their commands to `batches`.
@@ -81,8 +85,12 @@ impl Input {
         if output.is_reader_waiting {
             return false;
         }
-        let start = if self.has_lines { 0 } else { self.bytes.len() };
-        if !self.has_lines {
+        let start = if self.has_messages {
+            0
+        } else {
+            self.bytes.len()
+        };
+        if !self.has_messages {
             match output.socket.read_input(buffer, &mut self.bytes) {
                 Ok(byte_count) => {
                     output.activity_time = Instant::now();
@@ -99,8 +107,8 @@ impl Input {
         }
         let window = output.unanswered;
         drop(output);
-        if self.bytes[start..].contains(&b'\n') {
-            self.parse_lines(window, replies, batches);
+        if self.encoding.has_message(&self.bytes, start) {
+            self.parse_messages(window, replies, batches);
         }
         if self.reserve_buffer().is_err() {
             self.output.lock().close_stream();
@@ -112,10 +120,10 @@ impl Input {
         self.reservation = None;
         if self.bytes.len() <= MAX_UNTRACKED_BYTES {
             self.bytes.shrink_to(2 * MAX_UNTRACKED_BYTES);
-        } else if self.has_lines || self.bytes.len() <= MAX_BODY_BYTES {
+        } else if self.has_messages || self.bytes.len() <= MAX_BODY_BYTES {
             self.reservation = Some(self.session.reserve_body(self.bytes.len())?);
         } else {
-            let error = ApiError::from_size_limit("line", MAX_BODY_BYTES);
+            let error = create_size_error(self.encoding);
             let mut output = self.output.lock();
             output.push_results(
                 Window::default(),
@@ -139,25 +147,26 @@ impl Input {
         self.session.check_rate()
     }
 
-    fn parse_lines(
+    fn parse_messages(
         &mut self,
         mut window: Window,
         replies: &Arc<ReplyQueue>,
         batches: &mut BatchBuilder,
     ) {
         let (access, first_index) = (self.check_access(), self.next_index);
-        let mut offset = 0;
+        let (mut rest, mut operations) = (self.bytes.as_slice(), Vec::new());
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
-        self.has_lines = false;
-        for end in memchr::memchr_iter(b'\n', &self.bytes) {
+        self.has_messages = false;
+        loop {
             if window.is_full() {
-                self.has_lines = true;
+                self.has_messages = self.encoding.has_message(rest, 0);
                 break;
             }
-            let line = &self.bytes[offset..end];
-            offset = end + 1;
-            if line.trim_ascii().is_empty() {
+            let Some(body) = self.encoding.take_message(&mut rest) else {
+                break;
+            };
+            if body.is_empty() {
                 replies.send_replies(&self.output, |output| {
                     output.push_reply(&StreamReply::default())
                 });
@@ -167,21 +176,21 @@ impl Input {
             self.next_index += 1;
             let mut size = Window {
                 command_count: 1,
-                byte_count: line.len(),
+                byte_count: body.len(),
                 get_count: 0,
             };
-            let result =
-                (access.clone()).and_then(|()| decode_line(&self.session, line, &mut size));
+            let result = (access.clone())
+                .and_then(|()| self.decode_message(body, &mut operations, &mut size));
             let address = ReplyAddress {
                 output: self.output.clone(),
                 index,
                 size,
             };
             match result {
-                Ok(DecodedLine::Ready(region, command)) => {
+                Ok(DecodedMessage::Ready(region, command)) => {
                     batches.push_command(region, command, address)
                 }
-                Ok(DecodedLine::UnknownQuantity(command)) => {
+                Ok(DecodedMessage::UnknownQuantity(command)) => {
                     deferred_commands.push((command, address))
                 }
                 Err(error) => {
@@ -192,6 +201,7 @@ impl Input {
             window.add_window(size);
             added_window.add_window(size);
         }
+        let offset = self.bytes.len() - rest.len();
         self.bytes.drain(..offset);
         self.output.lock().unanswered.add_window(added_window);
         for (command, address) in deferred_commands {
@@ -199,6 +209,39 @@ impl Input {
         }
         if access.is_ok() {
             (self.session).charge_requests((self.next_index - first_index) as u32);
+        }
+    }
+
+    /// Also counts the `get` operations of `body` in `size`. `operations` is a reusable buffer.
+    fn decode_message(
+        &self,
+        body: &[u8],
+        operations: &mut Vec<api::Operation>,
+        size: &mut Window,
+    ) -> ApiResult<DecodedMessage> {
+        let session = &self.session;
+        if body.len() > MAX_BODY_BYTES {
+            return Err(create_size_error(self.encoding));
+        }
+        let command = match self.encoding {
+            StreamEncoding::Binary => binary::decode_command(body, std::mem::take(operations))
+                .map_err(ApiError::from_invalid)?,
+            StreamEncoding::JsonLines => {
+                match parse_moves(session.get_registry(), &session.caller, body) {
+                    Some((region, command)) => return Ok(DecodedMessage::Ready(region, command)),
+                    None => parse_command(body)?,
+                }
+            }
+        };
+        size.get_count = command.count_gets();
+        match decode_command(session, &command) {
+            Err(error) if error.0.code == "unknown_quantity" => {
+                Ok(DecodedMessage::UnknownQuantity(command))
+            }
+            result => {
+                *operations = command.operations;
+                Ok(DecodedMessage::Ready(command.region, result?))
+            }
         }
     }
 
@@ -218,22 +261,15 @@ impl Input {
     }
 }
 
-enum DecodedLine {
+enum DecodedMessage {
     Ready(u32, Command),
     UnknownQuantity(api::Command),
 }
 
-/// Also counts the `get` operations of `line` in `size`.
-fn decode_line(session: &Session, line: &[u8], size: &mut Window) -> ApiResult<DecodedLine> {
-    if let Some((region, command)) = parse_moves(session.get_registry(), &session.caller, line) {
-        return Ok(DecodedLine::Ready(region, command));
-    }
-    let command = parse_command(line)?;
-    size.get_count = command.count_gets();
-    match decode_command(session, &command) {
-        Err(error) if error.0.code == "unknown_quantity" => {
-            Ok(DecodedLine::UnknownQuantity(command))
-        }
-        result => Ok(DecodedLine::Ready(command.region, result?)),
-    }
+fn create_size_error(encoding: StreamEncoding) -> ApiError {
+    let part = match encoding {
+        StreamEncoding::Binary => "message",
+        StreamEncoding::JsonLines => "line",
+    };
+    ApiError::from_size_limit(part, MAX_BODY_BYTES)
 }

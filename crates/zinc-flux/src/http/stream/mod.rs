@@ -1,4 +1,4 @@
-//! Command streams: upgraded connections that carry commands and their results as JSON Lines.
+//! Command streams: upgraded connections that carry commands and their results.
 //!
 //! Invariant: a command wakes no thread while the node batches commands with its ticks. The thread
 //! that begins a tick then reads the streams, and the thread that learns of a commit writes the
@@ -6,6 +6,7 @@
 //! `journal/command-stream.md`.
 
 mod batches;
+mod encoding;
 mod input;
 mod output;
 mod parser;
@@ -19,6 +20,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+pub(super) use encoding::StreamEncoding;
 use input::Input;
 use mio::{Poll, Waker};
 use output::SharedOutput;
@@ -64,9 +66,19 @@ impl CommandStreams {
     }
 
     /// Serves `socket`, from which `bytes` have been read, and returns when its stream is closed.
-    pub async fn serve_stream(&self, session: Session, socket: ClientSocket, bytes: Vec<u8>) {
+    pub async fn serve_stream(
+        &self,
+        session: Session,
+        encoding: StreamEncoding,
+        socket: ClientSocket,
+        bytes: Vec<u8>,
+    ) {
         let (open_marker, closed_signal) = oneshot::channel();
-        let input = Input::new(session, SharedOutput::new(socket, open_marker), bytes);
+        let input = Input::new(
+            session,
+            SharedOutput::new(socket, encoding, open_marker),
+            bytes,
+        );
         // The reader lives as long as `self`, and dropping the marker is the signal.
         let _ = self.new_streams.send(input);
         self.replies.wake_reader();

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 use zinc_flux_api::{CommandResult, StreamReply};
 
-use super::ClientSocket;
+use super::{ClientSocket, StreamEncoding};
 use crate::http::limits::Quota;
 use crate::http::problem::ApiResult;
 
@@ -54,6 +54,7 @@ impl Window {
 
 pub(super) struct Output {
     pub socket: ClientSocket,
+    pub encoding: StreamEncoding,
     pub unanswered: Window,
     /// When the stream last received input or wrote a reply.
     pub activity_time: Instant,
@@ -73,9 +74,14 @@ pub(super) struct Output {
 pub(super) struct SharedOutput(Arc<Mutex<Output>>);
 
 impl SharedOutput {
-    pub fn new(socket: ClientSocket, open_marker: oneshot::Sender<()>) -> Self {
+    pub fn new(
+        socket: ClientSocket,
+        encoding: StreamEncoding,
+        open_marker: oneshot::Sender<()>,
+    ) -> Self {
         Self(Arc::new(Mutex::new(Output {
             socket,
+            encoding,
             unanswered: Window::default(),
             activity_time: Instant::now(),
             is_reader_waiting: false,
@@ -119,12 +125,11 @@ impl Output {
 
     pub fn push_reply(&mut self, reply: &StreamReply) {
         if self.is_open() {
-            serde_json::to_writer(&mut self.bytes, reply).expect("API types serialize to JSON");
-            self.bytes.push(b'\n');
+            self.encoding.write_reply(reply, &mut self.bytes);
         }
     }
 
-    /// Appends the results of the commands that occupy `window`. Equal successors share a line.
+    /// Appends the results of the commands that occupy `window`. Equal successors share a message.
     pub fn push_results(
         &mut self,
         window: Window,
@@ -200,7 +205,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let tcp = TcpStream::connect(listener.local_addr().unwrap()).await;
         let socket = ClientSocket::new(tcp.unwrap(), Some(tls), &mut Vec::new()).unwrap();
-        let output = SharedOutput::new(socket, oneshot::channel().0);
+        let output = SharedOutput::new(socket, StreamEncoding::Binary, oneshot::channel().0);
         assert!(!output.lock().is_idle());
         output.lock().socket.write_output(&mut Vec::new()).unwrap();
         assert!(output.lock().is_idle());

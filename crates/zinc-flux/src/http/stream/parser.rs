@@ -4,7 +4,6 @@
 //! same result. It avoids the buffering that `serde` needs for an enum with an internal tag.
 
 use serde::Deserialize;
-use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, AccountKey, Amount};
 use zinc_flux_ledger::{AccountId, Command, Operation};
 
@@ -49,7 +48,7 @@ pub(super) fn parse_moves(
     caller: &str,
     line: &[u8],
 ) -> Option<(u32, Command)> {
-    let flat: FlatCommand = serde_json::from_str(check_line(line).ok()?).ok()?;
+    let flat: FlatCommand = serde_json::from_str(str::from_utf8(line).ok()?).ok()?;
     let mut operations = Vec::with_capacity(flat.operations.len());
     for fields in flat.operations {
         operations.push(
@@ -87,14 +86,8 @@ pub(super) fn parse_moves(
 }
 
 pub(super) fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
-    serde_json::from_str(check_line(line)?).map_err(ApiError::from_invalid)
-}
-
-fn check_line(line: &[u8]) -> ApiResult<&str> {
-    if line.len() > MAX_BODY_BYTES {
-        return Err(ApiError::from_size_limit("line", MAX_BODY_BYTES));
-    }
-    str::from_utf8(line).map_err(ApiError::from_invalid)
+    let text = str::from_utf8(line).map_err(ApiError::from_invalid)?;
+    serde_json::from_str(text).map_err(ApiError::from_invalid)
 }
 
 #[cfg(test)]

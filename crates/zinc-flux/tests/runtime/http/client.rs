@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use futures_util::future::{join_all, try_join_all};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use zinc_flux::audit::AuditVerdict;
 use zinc_flux_client::ClientError;
-use zinc_flux_client::api::{Command, TopologyChange};
+use zinc_flux_client::api::{Command, TopologyChange, binary};
 
 use super::*;
 use crate::support::{INITIAL_CELL_UNITS, check_conservation};
@@ -81,7 +82,33 @@ async fn check_duplicates_across_a_leader_kill(mut cluster: HttpCluster) {
     }
 }
 
-/// Starts a proxy that closes the connection in place of the first reply to an applied command.
+/// Forwards one direction of a connection, except the commands or replies for which `is_lost`
+/// returns true. With `ends_at_loss`, it returns at the first of them.
+async fn forward_messages(
+    reader: OwnedReadHalf,
+    writer: &mut OwnedWriteHalf,
+    is_lost: impl Fn() -> bool,
+    ends_at_loss: bool,
+) -> std::io::Result<()> {
+    let (mut reader, mut head) = (BufReader::new(reader), String::new());
+    while reader.read_line(&mut head).await? > "\r\n".len() {}
+    writer.write_all(head.as_bytes()).await?;
+    if !head.contains(binary::PROTOCOL) {
+        return tokio::io::copy(&mut reader, writer).await.map(drop);
+    }
+    loop {
+        let length = reader.read_u32_le().await?;
+        let mut body = vec![0; length as usize];
+        reader.read_exact(&mut body).await?;
+        if body.is_empty() || !is_lost() {
+            (writer.write_all(&[&length.to_le_bytes()[..], &body].concat())).await?;
+        } else if ends_at_loss {
+            return Ok(());
+        }
+    }
+}
+
+/// Starts a proxy that closes the connection in place of the first reply to a command.
 async fn start_lossy_proxy(node_address: SocketAddr) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -90,22 +117,20 @@ async fn start_lossy_proxy(node_address: SocketAddr) -> String {
         loop {
             let (mut client_reader, mut client_writer) =
                 listener.accept().await.unwrap().0.into_split();
-            let (mut node_reader, mut node_writer) =
+            let (node_reader, mut node_writer) =
                 TcpStream::connect(node_address).await.unwrap().into_split();
             let loss = loss.clone();
             tokio::spawn(
                 async move { tokio::io::copy(&mut client_reader, &mut node_writer).await },
             );
             tokio::spawn(async move {
-                let mut buffer = [0; 4096];
-                while let length @ 1.. = node_reader.read(&mut buffer).await? {
-                    let reply = str::from_utf8(&buffer[..length]).unwrap();
-                    if reply.contains("applied") && loss.set(()).is_ok() {
-                        break;
-                    }
-                    client_writer.write_all(reply.as_bytes()).await?;
-                }
-                std::io::Result::Ok(())
+                forward_messages(
+                    node_reader,
+                    &mut client_writer,
+                    || loss.set(()).is_ok(),
+                    true,
+                )
+                .await
             });
         }
     });
@@ -240,14 +265,8 @@ async fn start_discarding_proxy(node_address: SocketAddr, loss: Arc<OnceLock<Str
                 async move { tokio::io::copy(&mut node_reader, &mut client_writer).await },
             );
             tokio::spawn(async move {
-                let (mut reader, mut line) = (BufReader::new(client_reader), String::new());
-                while reader.read_line(&mut line).await? > 0 {
-                    if !line.contains("operations") || *loss.get_or_init(|| url.clone()) != url {
-                        node_writer.write_all(line.as_bytes()).await?;
-                    }
-                    line.clear();
-                }
-                std::io::Result::Ok(())
+                let is_lost = || *loss.get_or_init(|| url.clone()) == url;
+                forward_messages(client_reader, &mut node_writer, is_lost, false).await
             });
         }
     });

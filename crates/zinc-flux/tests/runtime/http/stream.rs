@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use zinc_flux_client::api::Scope;
 use zinc_flux_client::api::limits::MAX_BODY_BYTES;
+use zinc_flux_client::api::{Scope, binary};
 
 use super::*;
 use crate::support::{ExchangeKernel, check_conservation};
@@ -331,4 +331,68 @@ async fn isolated_node_closes_its_connections() {
     let response = request.bearer_auth(secret).send().await.unwrap();
     assert_eq!(response.status(), 503);
     assert_eq!(response.headers()["connection"], "close");
+}
+
+#[tokio::test]
+async fn binary_stream_shares_keys_with_json_and_refuses_bad_messages_singly() {
+    let cluster = HttpCluster::start(1);
+    let key = generate_command_key();
+    let original = cluster.post_command(key, json!([build_mine(42, 5)])).await;
+    let encode_line = |line: String| {
+        let mut message = Vec::new();
+        binary::encode_command(&serde_json::from_str(&line).unwrap(), &mut message);
+        message
+    };
+    let cases = [
+        (encode_line(format_line(0, key, build_mine(42, 5))), 200),
+        (encode_line(format_line(0, key, build_mine(42, 6))), 422),
+        (vec![1, 0, 0, 0, 7], 400),
+        (
+            encode_line(format_new_line(build_source("unobtainium", 1))),
+            400,
+        ),
+        (encode_line(format_new_line(build_mine(42, u64::MAX))), 409),
+        (encode_line(format_new_line(build_mine(42, 2))), 200),
+    ];
+    let socket = TcpStream::connect(cluster.get_http_config().listen_address).await;
+    let mut socket = BufReader::new(socket.unwrap());
+    socket.get_ref().set_nodelay(true).unwrap();
+    let request = format!(
+        "GET /v1/commands/stream HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {}\r\n\
+         Connection: upgrade\r\nUpgrade: h2c, {}\r\n\r\n",
+        cluster.client_config.token,
+        binary::PROTOCOL
+    );
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut head = String::new();
+    while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+    assert!(head.contains(binary::PROTOCOL), "{head}");
+
+    for (index, (message, expected_status)) in (0..).zip(cases) {
+        for part in [&binary::PING[..], &message].concat().chunks(3) {
+            socket.write_all(part).await.unwrap();
+        }
+        assert_eq!(read_binary_reply(&mut socket).await, json!({}));
+        let reply = read_binary_reply(&mut socket).await;
+        assert_eq!(reply["indexes"], json!([index]));
+        assert_eq!(
+            reply["problem"]["status"].as_u64().unwrap_or(200),
+            expected_status
+        );
+        assert!(index > 0 || reply["applied"] == original.1, "{reply}");
+    }
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 7);
+
+    socket.write_all(&[0xff; MAX_BODY_BYTES + 1]).await.unwrap();
+    assert_eq!(
+        read_binary_reply(&mut socket).await["problem"]["status"],
+        413
+    );
+}
+
+async fn read_binary_reply(socket: &mut BufReader<TcpStream>) -> Value {
+    let length = tokio::time::timeout(TIMEOUT, socket.read_u32_le()).await;
+    let mut body = vec![0; length.unwrap().unwrap() as usize];
+    socket.read_exact(&mut body).await.unwrap();
+    json!(binary::decode_reply(&body).unwrap())
 }
