@@ -29,6 +29,9 @@ pub enum Arguments {
         /// Write the report to this JSON file.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
+        /// Print where the time went, by phase and by machine.
+        #[arg(long)]
+        breakdown: bool,
     },
     /// Run one node for the parent `run` process.
     #[command(hide = true)]
@@ -55,6 +58,9 @@ pub struct WorkloadArguments {
     /// Save the workload and every observation in this directory.
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    /// Print where the time went, by phase and by machine.
+    #[arg(long)]
+    pub breakdown: bool,
 }
 
 #[derive(Args)]

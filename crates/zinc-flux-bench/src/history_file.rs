@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
@@ -18,29 +19,39 @@ use crate::arguments::load_plan;
 
 const WORKLOAD_FILE: &str = "workload.toml";
 const OBSERVATIONS_FILE: &str = "observations.jsonl";
-/// Recording blocks while this many batches wait for the checker.
-const MAX_QUEUED_BATCH_COUNT: usize = 1024;
+/// Recording blocks while the batches of this many calls wait for the checker.
+const MAX_QUEUED_CALL_COUNT: usize = 1024;
+
+type Batches = Vec<Vec<Observation>>;
 
 /// Checks observations and optionally saves them, on a thread that cannot delay a fault's injection.
 pub struct Recorder {
     /// `None` once the report is built.
-    worker: Option<(SyncSender<Vec<Observation>>, JoinHandle<Report>)>,
+    worker: Option<(SyncSender<Batches>, JoinHandle<Report>)>,
+    queued_count: Arc<AtomicUsize>,
     report: Report,
 }
 
 impl Recorder {
-    pub fn create(plan: Arc<Plan>, directory: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn create(
+        plan: Arc<Plan>,
+        directory: Option<&Path>,
+        has_breakdown: bool,
+    ) -> anyhow::Result<Self> {
         let writer = directory.map(|directory| {
             create_files(&plan, directory)
                 .with_context(|| format!("cannot create a history in {}", directory.display()))
         });
         let mut writer = writer.transpose()?;
-        let (sender, batches) = mpsc::sync_channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
+        let (sender, receiver) = mpsc::sync_channel::<Batches>(MAX_QUEUED_CALL_COUNT);
+        let queued_count = Arc::new(AtomicUsize::new(0));
+        let unchecked_count = queued_count.clone();
         let thread = thread::Builder::new()
             .name("checker".into())
             .spawn(move || {
-                let mut builder = ReportBuilder::new(plan);
-                for batch in batches {
+                let mut builder = create_builder(plan, has_breakdown);
+                for batch in receiver.into_iter().flatten() {
+                    unchecked_count.fetch_sub(batch.len(), Ordering::Relaxed);
                     if let Some(Err(error)) =
                         writer.as_mut().map(|writer| write_batch(writer, &batch))
                     {
@@ -57,13 +68,19 @@ impl Recorder {
             })?;
         Ok(Self {
             worker: Some((sender, thread)),
+            queued_count,
             report: Report::default(),
         })
     }
 
-    pub fn record_observations(&mut self, observations: Vec<Observation>) {
+    pub fn count_queued_observations(&self) -> usize {
+        self.queued_count.load(Ordering::Relaxed)
+    }
+
+    pub fn record_batches(&mut self, batches: Batches) {
+        (self.queued_count).fetch_add(batches.iter().map(Vec::len).sum(), Ordering::Relaxed);
         if let Some((sender, _)) = &self.worker
-            && sender.send(observations).is_err()
+            && sender.send(batches).is_err()
         {
             // Propagates the panic of the thread.
             self.build_report();
@@ -78,6 +95,14 @@ impl Recorder {
         }
         self.report.clone()
     }
+}
+
+fn create_builder(plan: Arc<Plan>, has_breakdown: bool) -> ReportBuilder {
+    let mut builder = ReportBuilder::new(plan);
+    if has_breakdown {
+        builder.enable_breakdown();
+    }
+    builder
 }
 
 fn write_batch(writer: &mut impl Write, observations: &[Observation]) -> io::Result<()> {
@@ -99,11 +124,11 @@ fn create_files(plan: &Plan, directory: &Path) -> anyhow::Result<BufWriter<File>
 }
 
 /// Computes the report of the history that a [`Recorder`] wrote to `directory`.
-pub fn check_history(directory: &Path) -> anyhow::Result<Report> {
+pub fn check_history(directory: &Path, has_breakdown: bool) -> anyhow::Result<Report> {
     let plan = Arc::new(load_plan(&directory.join(WORKLOAD_FILE), &[])?);
     let path = directory.join(OBSERVATIONS_FILE);
     let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut builder = ReportBuilder::new(plan.clone());
+    let mut builder = create_builder(plan.clone(), has_breakdown);
     for (line_number, line) in (1_u64..).zip(BufReader::new(file).lines()) {
         let describe_line = || format!("{}, line {line_number}", path.display());
         let line = line.with_context(describe_line)?;

@@ -4,6 +4,7 @@
 //! start-up error.
 
 mod arguments;
+mod breakdown_table;
 mod clock;
 mod framing;
 mod history_file;
@@ -40,8 +41,12 @@ fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Arguments::Simulate(arguments) => {
             output::execute_workload(&arguments, simulate::simulate_workload)
         }
-        Arguments::Check { history, report } => {
-            let result = history_file::check_history(&history)?;
+        Arguments::Check {
+            history,
+            report,
+            breakdown,
+        } => {
+            let result = history_file::check_history(&history, breakdown)?;
             ReportFile::open(report.as_deref())?.publish_report(&result)
         }
         Arguments::Node => node::run_node().map(|()| ExitCode::SUCCESS),

@@ -15,6 +15,7 @@ use zinc_flux_workload::report::Latency;
 use zinc_flux_workload::{Observation, Plan, Report};
 
 use crate::arguments::{WorkloadArguments, load_plan, parse_tuning};
+use crate::breakdown_table::print_breakdown;
 use crate::history_file::Recorder;
 
 /// Loads the workload of `arguments`, calls `execute` and publishes its report.
@@ -25,11 +26,15 @@ pub fn execute_workload(
     let plan = Arc::new(load_plan(&arguments.path, &arguments.list_overrides())?);
     let tuning = parse_tuning(&arguments.tuning)?;
     let report_file = ReportFile::open(arguments.report.as_deref())?;
-    let mut recorder = Recorder::create(plan.clone(), arguments.history.as_deref())?;
+    let mut recorder = Recorder::create(
+        plan.clone(),
+        arguments.history.as_deref(),
+        arguments.breakdown,
+    )?;
     match execute(plan, tuning, &mut recorder) {
         Ok(report) => report_file.publish_report(&report),
         Err(error) => {
-            recorder.record_observations(vec![Observation::Error(format!("{error:#}"))]);
+            recorder.record_batches(vec![vec![Observation::Error(format!("{error:#}"))]]);
             report_file.write_report(&recorder.build_report())?;
             Err(error)
         }
@@ -188,6 +193,9 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
 }
 
 fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
+    if let Some(breakdown) = &report.breakdown {
+        print_breakdown(output, breakdown)?;
+    }
     print_performance(output, report)?;
     for group in &report.quiet_groups {
         writeln!(

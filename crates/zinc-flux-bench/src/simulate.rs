@@ -20,16 +20,16 @@ pub fn simulate_workload(
     let mut next_progress_s = 0;
     let mut batch = Vec::new();
     zinc_flux_sim::simulate_workload(plan, tuning, |observation| {
-        if matches!(observation, Observation::Sample(sample) if sample.time_us / 1_000_000 >= next_progress_s)
+        if matches!(&observation, Observation::Sample(sample) if sample.time_us / 1_000_000 >= next_progress_s)
         {
             eprintln!("simulated {next_progress_s} s; the load ends at {load_end_s} s");
             next_progress_s += PROGRESS_INTERVAL_S;
         }
         batch.push(observation);
         if batch.len() == BATCH_LENGTH {
-            recorder.record_observations(std::mem::take(&mut batch));
+            recorder.record_batches(vec![std::mem::take(&mut batch)]);
         }
     });
-    recorder.record_observations(batch);
+    recorder.record_batches(vec![batch]);
     Ok(recorder.build_report())
 }

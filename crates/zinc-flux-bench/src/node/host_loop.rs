@@ -33,13 +33,14 @@ impl<'a> HostLoop<'a> {
         plan: Arc<Plan>,
         node_clock: &'a SkewedClock,
         thread_count: usize,
+        sampler: Sampler,
     ) -> io::Result<Self> {
         Ok(Self {
             node,
             node_clock,
             threads: TickThreads::new(plan.clone(), node.get_config().node_id.0, thread_count)?,
             plan,
-            sampler: Sampler::new(),
+            sampler,
             events: Vec::new(),
             output_buffer: Vec::new(),
         })
@@ -117,7 +118,7 @@ impl<'a> HostLoop<'a> {
         let sample = self
             .sampler
             .take_sample(self.node, now, self.threads.generator_time);
-        encode_message(&Observation::Sample(sample), &mut self.output_buffer);
+        encode_message(&Observation::Sample(sample.into()), &mut self.output_buffer);
         let boundaries = [self.plan.to_run_time(0.0), self.plan.get_load_end()];
         boundaries
             .into_iter()

@@ -28,6 +28,7 @@ use crate::clock::RunClock;
 use disk::FaultyDisk;
 use environment::{FaultyNetwork, NodeConditions, SkewedClock};
 use host_loop::HostLoop;
+use sampler::Sampler;
 
 const MAX_TICK_THREAD_COUNT: usize = 4;
 
@@ -40,6 +41,8 @@ pub struct NodeSettings {
     pub host_count: u32,
     /// `None` until the world runs; only then does the node take part in creating it.
     pub clock: Option<RunClock>,
+    /// Whether samples include the times that only `--breakdown` needs.
+    pub has_breakdown: bool,
     pub conditions: Conditions,
     pub restore_points: Vec<PathBuf>,
 }
@@ -105,7 +108,8 @@ pub fn run_node() -> anyhow::Result<()> {
         creation::create_local_regions(&node, &plan)?;
     }
     let thread_count = count_tick_threads(&plan, node_index, settings.host_count)?;
-    HostLoop::new(&node, plan, &node_clock, thread_count)?.run_frames(&run_clock)?;
+    let sampler = Sampler::new(settings.has_breakdown);
+    HostLoop::new(&node, plan, &node_clock, thread_count, sampler)?.run_frames(&run_clock)?;
     Ok(node.shut_down()?)
 }
 

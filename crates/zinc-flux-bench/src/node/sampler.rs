@@ -15,11 +15,13 @@ const TIMED_TICK_INTERVAL: u32 = 16;
 
 pub struct Sampler {
     process_id: u64,
+    has_breakdown: bool,
 }
 
 impl Sampler {
-    pub fn new() -> Self {
+    pub fn new(has_breakdown: bool) -> Self {
         Self {
+            has_breakdown,
             process_id: to_microseconds(get_unix_time()),
         }
     }
@@ -53,6 +55,18 @@ impl Sampler {
             quarantined_bytes: sum_file_sizes(data_directory, "corrupt-"),
             connection_count: metrics.connection_count,
             max_lock_hold_us: to_microseconds(node.take_max_lock_hold()),
+            lock_hold_us: to_microseconds(lock_holds.get_sum()),
+            sync_us: to_microseconds(metrics.sync_duration),
+            system_cpu_us: self
+                .has_breakdown
+                .then(read_system_cpu_us)
+                .flatten()
+                .unwrap_or(0),
+            cpu_wait_us: self
+                .has_breakdown
+                .then(read_cpu_wait_us)
+                .flatten()
+                .unwrap_or(0),
             lock_hold_count: lock_holds.count_samples(),
             long_lock_hold_count: (lock_holds.list_buckets())
                 .filter_map(|(bound, count)| (bound > LONG_LOCK_HOLD).then_some(count))
@@ -91,6 +105,29 @@ fn read_memory_bytes(label: &str) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix(label))?;
     Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
+}
+
+/// Linux only.
+fn read_system_cpu_us() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/stat").ok()?;
+    // `stime` is the 13th field after the command name, which may contain spaces.
+    let tick_count: u64 = status
+        .rsplit_once(") ")?
+        .1
+        .split(' ')
+        .nth(12)?
+        .parse()
+        .ok()?;
+    Some(tick_count * 1_000_000 / rustix::param::clock_ticks_per_second())
+}
+
+/// Sums the time for which each live thread was runnable without a CPU. Linux only.
+fn read_cpu_wait_us() -> Option<u64> {
+    let times_ns = fs::read_dir("/proc/self/task").ok()?.filter_map(|thread| {
+        let statistics = fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?;
+        statistics.split(' ').nth(1)?.parse::<u64>().ok()
+    });
+    Some(times_ns.sum::<u64>() / 1000)
 }
 
 /// Skips files that the node deletes during the scan.

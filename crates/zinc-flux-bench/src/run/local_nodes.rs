@@ -64,6 +64,7 @@ impl LocalNodes {
         configs: &[NodeConfig],
         host_count: u32,
         clock: Option<RunClock>,
+        has_breakdown: bool,
     ) -> anyhow::Result<Self> {
         let workload = toml::to_string(&plan.workload)?;
         let nodes = configs.iter().map(|config| {
@@ -73,6 +74,7 @@ impl LocalNodes {
                     config_path: get_node_config_path(directory, config.node_id),
                     host_count,
                     clock,
+                    has_breakdown,
                     conditions: Conditions::default(),
                     restore_points: Vec::new(),
                 },

@@ -19,6 +19,8 @@ use crate::history_file::Recorder;
 
 /// Time for the nodes and clients of a host to prepare for the first frame.
 const START_DELAY: Duration = Duration::from_millis(300);
+/// The players of host 0 wait while more observations, of about 100 bytes each, are unchecked.
+const MAX_QUEUED_OBSERVATION_COUNT: usize = 4_000_000;
 
 pub struct Merger<'a> {
     state: &'a RunState,
@@ -62,9 +64,9 @@ impl<'a> Merger<'a> {
             let now_us = to_microseconds(clock.get_time());
             (self.barriers).poll_barrier(self.state, self.coordinator, now_us)
         });
-        let mut observations = self.state.take_observations();
+        let mut batches = self.state.take_batches();
         let mut leaders = self.state.lock_leaders();
-        for observation in &observations {
+        for observation in batches.iter().flatten() {
             leaders.record_observation(observation);
             if self.arguments.external_faults && self.state.host_count > 1 {
                 self.barriers.track_external_fault(self.state, observation);
@@ -77,8 +79,10 @@ impl<'a> Merger<'a> {
         }
         drop(leaders);
         self.state.lock_progress().barrier_count += u64::from(barrier.is_some());
-        observations.extend(barrier);
-        self.recorder.record_observations(observations);
+        batches.extend(barrier.map(|barrier| vec![barrier]));
+        self.recorder.record_batches(batches);
+        let is_behind = self.recorder.count_queued_observations() > MAX_QUEUED_OBSERVATION_COUNT;
+        (self.state.is_checker_behind).store(is_behind, Ordering::Relaxed);
         let Some(clock) = clock else {
             return self.start_clock_when_ready();
         };
@@ -98,8 +102,7 @@ impl<'a> Merger<'a> {
     /// Collects the remaining observations, and sends the report to the other hosts.
     pub fn finish_run(self) -> anyhow::Result<Report> {
         self.coordinator.collect_last_uploads();
-        self.recorder
-            .record_observations(self.state.take_observations());
+        self.recorder.record_batches(self.state.take_batches());
         let report = self.recorder.build_report();
         self.coordinator.distribute_report(&report)?;
         Ok(report)

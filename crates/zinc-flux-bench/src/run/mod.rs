@@ -8,6 +8,7 @@ mod barriers;
 mod clients;
 mod directory;
 mod hosts;
+mod latency_limit;
 mod leaders;
 mod local_nodes;
 mod merger;
@@ -23,7 +24,7 @@ use std::thread;
 
 use anyhow::Context;
 use zinc_flux::Tuning;
-use zinc_flux_workload::{Plan, Report};
+use zinc_flux_workload::{Observation, Plan, Report};
 
 use crate::arguments::RunArguments;
 use crate::history_file::Recorder;
@@ -58,6 +59,11 @@ fn run_first_host(
     let layout = build_layout(&state.plan, arguments)?;
     let directory = RunDirectory::new(arguments, layout.world_id);
     let configs = directory.prepare_configs(&state.plan, &layout, tuning)?;
+    if arguments.workload.breakdown {
+        let latencies = latency_limit::measure_hardware(&state.plan, &directory.path)
+            .context("cannot measure the disk and the network for --breakdown")?;
+        state.record_observations([Observation::Hardware(latencies)]);
+    }
     let coordinator = Coordinator::start(
         state.clone(),
         ClusterIdentity::from_layout(&layout),

@@ -4,6 +4,7 @@
 //! reply is recorded after this returns.
 
 use std::iter;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,7 +26,8 @@ use crate::clock::{RunClock, get_unix_time};
 /// The rate that one task, and so one thread, can generate and send with time to spare.
 const MAX_TASK_COMMANDS_PER_S: f64 = 50_000.0;
 /// A task that lags sends this many commands before it reads replies again.
-const MAX_BURST_COMMAND_COUNT: usize = 1024;
+const MAX_BURST_COMMAND_COUNT: usize = 256;
+const CHECKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The players of one host, or one of its quiet groups.
 pub struct HostPlayers {
@@ -144,35 +146,64 @@ impl PlayerTask {
             let reply = submit_command(&self.client, &command, self.retry_delay, true).await?;
             anyhow::Ok((command.key, classify_reply(&reply)))
         };
-        let (mut requests, mut observations) = (FuturesUnordered::new(), Vec::new());
+        let mut requests = FuturesUnordered::new();
+        let (mut commands, mut observations) = (Vec::new(), Vec::new());
+        // The allocation of the last request that ended at once, as a shed one does.
+        let mut spare_request = None;
         while !clock.has_reached(state.drain_deadline) {
             let now = clock.get_time();
             let delay = now.saturating_sub(players.get_next_timeout().unwrap_or(now));
             (state.max_generator_delay_us).fetch_max(to_microseconds(delay), Ordering::Relaxed);
-            for request in iter::from_fn(|| players.poll_request(now)).take(MAX_BURST_COMMAND_COUNT)
-            {
-                requests.push(submit(convert_request(&state.plan, &request)?));
+            let must_wait = players.get_quiet_group().is_none()
+                && state.is_checker_behind.load(Ordering::Relaxed);
+            let max_count = if must_wait {
+                0
+            } else {
+                MAX_BURST_COMMAND_COUNT
+            };
+            for request in iter::from_fn(|| players.poll_request(now)).take(max_count) {
+                commands.push(convert_request(&state.plan, &request)?);
                 observations.extend(request.observation);
             }
-            // A request is sent only when `requests` is polled, so its observation precedes it.
             state.record_observations(observations.drain(..));
+            for command in commands.drain(..) {
+                let mut request = match spare_request.take() {
+                    Some(mut request) => {
+                        Pin::set(&mut request, submit(command));
+                        request
+                    }
+                    None => Box::pin(submit(command)),
+                };
+                // A pending request registers its waker when `requests` first polls it.
+                match request.as_mut().now_or_never().transpose()? {
+                    Some((key, outcome)) => {
+                        observations.push(players.handle_reply(clock.get_time(), key, outcome));
+                        spare_request = Some(request);
+                    }
+                    None => requests.push(request),
+                }
+            }
             let wake_time = match players.get_next_timeout() {
-                None if requests.is_empty() => return Ok(()),
+                None if requests.is_empty() => break,
+                _ if must_wait => now + CHECKER_POLL_INTERVAL,
                 next_arrival => next_arrival.unwrap_or(state.drain_deadline),
             };
-            let mut next_result = tokio::select! {
-                biased;
-                Some(result) = requests.next() => Some(result),
-                () = sleep(clock.get_delay(wake_time)) => None,
+            let mut next_result = if wake_time <= now {
+                // The client's tasks may be waiting for this thread.
+                yield_now().await;
+                requests.next().now_or_never().flatten()
+            } else {
+                state.record_observations(observations.drain(..));
+                tokio::select! {
+                    biased;
+                    Some(result) = requests.next() => Some(result),
+                    () = sleep(clock.get_delay(wake_time)) => None,
+                }
             };
             while let Some(result) = next_result {
                 let (key, outcome) = result?;
                 observations.push(players.handle_reply(clock.get_time(), key, outcome));
                 next_result = requests.next().now_or_never().flatten();
-            }
-            // Shed commands finish without waiting, so the task might never let its client run.
-            if wake_time <= now {
-                yield_now().await;
             }
         }
         state.record_observations(observations);

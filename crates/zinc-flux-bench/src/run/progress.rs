@@ -1,6 +1,6 @@
 //! The state that the threads of one `run` process share.
 //!
-//! Invariant: no flag, counter or field of [`Progress`] ever goes back.
+//! Invariant: no field of [`Progress`], and no flag or counter of a phase of the run, ever goes back.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -41,12 +41,15 @@ pub struct RunState {
     pub flushed_barrier_count: AtomicU64,
     /// The longest time from a command's arrival until its submission, since the last sample.
     pub max_generator_delay_us: AtomicU64,
+    /// Whether the players must wait, because too many observations wait for the checker.
+    pub is_checker_behind: AtomicBool,
     is_interrupted: Arc<AtomicBool>,
     progress: Mutex<Progress>,
     /// Maintained on the coordinator only.
     leaders: Mutex<Leaders>,
-    /// Observations that are not yet in the history or uploaded.
-    observations: Mutex<Vec<Observation>>,
+    /// Observations that are not yet in the history or uploaded. They stay in their batches,
+    /// because copying them under the lock would stall the players' threads.
+    batches: Mutex<Vec<Vec<Observation>>>,
 }
 
 impl RunState {
@@ -70,10 +73,11 @@ impl RunState {
             are_local_nodes_stopped: AtomicBool::new(false),
             flushed_barrier_count: AtomicU64::new(0),
             max_generator_delay_us: AtomicU64::new(0),
+            is_checker_behind: AtomicBool::new(false),
             is_interrupted,
             progress: Mutex::default(),
             leaders: Mutex::default(),
-            observations: Mutex::default(),
+            batches: Mutex::default(),
         })
     }
 
@@ -90,19 +94,18 @@ impl RunState {
     }
 
     pub fn record_observations(&self, observations: impl IntoIterator<Item = Observation>) {
-        self.observations
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .extend(observations);
+        let batch = Vec::from_iter(observations);
+        if !batch.is_empty() {
+            self.lock_batches().push(batch);
+        }
     }
 
-    pub fn take_observations(&self) -> Vec<Observation> {
-        std::mem::take(
-            &mut self
-                .observations
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner),
-        )
+    pub fn take_batches(&self) -> Vec<Vec<Observation>> {
+        std::mem::take(&mut self.lock_batches())
+    }
+
+    fn lock_batches(&self) -> MutexGuard<'_, Vec<Vec<Observation>>> {
+        self.batches.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Fails once the process has received SIGINT or SIGTERM.

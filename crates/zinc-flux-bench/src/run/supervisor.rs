@@ -45,6 +45,7 @@ pub fn supervise_nodes(
         &local_configs,
         state.host_count,
         initial_clock,
+        arguments.workload.breakdown,
     )?;
     let outage_observer = (arguments.external_faults && state.host_count > 1)
         .then(|| OutageObserver::start(state.clone(), arguments, get_listen_ip(configs)?))

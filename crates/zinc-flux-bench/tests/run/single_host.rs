@@ -143,3 +143,29 @@ fn independent_clients_use_tls_beside_ticks_with_sources() {
     let url = &configs[0].http.as_ref().unwrap().url;
     assert!(url.starts_with("https://"), "{url}");
 }
+
+#[test]
+fn breakdown_covers_quiet_groups_and_commands_through_followers() {
+    let quiet_groups = "players.quiet_groups=[{name='other', region=[0, 0], player_count=10, \
+                        commands_per_player_per_s=20, has_own_token=true}]";
+    let followers = "players.sends_through_followers=true";
+    let report =
+        run_workload(&["--breakdown", "--set", quiet_groups, "--set", followers]).expect_report(0);
+    assert!(report.quiet_groups[0].command_latency_ms.sample_count > 0);
+    assert!(report.performance.max_lock_hold_ms > Some(0.0));
+    let breakdown = report.breakdown.unwrap();
+    let [.., whole_tick, command] = &breakdown.phases[..] else {
+        panic!("phases is {:?}", breakdown.phases);
+    };
+    for (phase, latency) in [
+        (whole_tick, report.performance.border_latency_ms),
+        (command, report.performance.command_latency_ms),
+    ] {
+        assert!(
+            (phase.duration_ms[1] / latency.p99 - 1.0).abs() < 0.02,
+            "{phase:?}, {latency:?}"
+        );
+        assert!(phase.limit_ms.unwrap()[0] > 0.0);
+    }
+    assert!(breakdown.last_nodes.computing > 0.0 && breakdown.last_nodes.disk > 0.0);
+}

@@ -350,7 +350,7 @@ impl Process {
         self.sample.time_us = to_microseconds(run_time);
         self.sample.data_directory_bytes = self.disk.get_used_bytes();
         self.sample.connection_count = context.count_active_peers(CONNECTION_IDLE_TIMEOUT) as u64;
-        context.record_observation(Observation::Sample(self.sample));
+        context.record_observation(Observation::Sample(self.sample.into()));
     }
 
     fn record_coverage(&self, context: &mut NodeContext) {

@@ -59,7 +59,8 @@ impl EffectFilter {
 
 #[derive(Default)]
 struct Account {
-    /// The region of the first command, which alone can create the account.
+    /// The region of the first answered mine, which alone can create the account: a player mines
+    /// there until a reply shows that the account exists.
     first_region: Option<RegionId>,
     has_applied_command: bool,
     has_unknown_command: bool,
@@ -78,11 +79,6 @@ struct Account {
 pub(super) struct Accounts(FxHashMap<AccountId, Account>);
 
 impl Accounts {
-    pub fn add_account(&mut self, command: &CommandObservation) {
-        let account = self.0.entry(command.account).or_default();
-        account.first_region.get_or_insert(command.region);
-    }
-
     pub fn add_command(&mut self, command: &CommandObservation, outcome: ReplyOutcome) {
         let account = self.0.entry(command.account).or_default();
         account.has_applied_command |= outcome == ReplyOutcome::Applied;
@@ -90,10 +86,13 @@ impl Accounts {
         match command.action {
             PlayerAction::Mine {
                 quantity, amount, ..
-            } => account.add_effect(
-                (Variable::Balance(quantity.0.into()), amount.into()),
-                outcome,
-            ),
+            } => {
+                account.first_region.get_or_insert(command.region);
+                account.add_effect(
+                    (Variable::Balance(quantity.0.into()), amount.into()),
+                    outcome,
+                );
+            }
             PlayerAction::Deposit {
                 quantity, amount, ..
             } => account.add_effect(

@@ -157,7 +157,8 @@ impl Checker {
                     link.check_receipts(self.generation, &mut self.result);
                     link.release_sends();
                 }
-                self.commands.release_commands(self.generation);
+                self.commands
+                    .release_commands(self.generation, &mut self.result);
             }
             _ => {}
         }
@@ -207,7 +208,7 @@ impl Checker {
             checker.check_receipts(self.generation, &mut result);
             checker.check_cuts(&self.cuts[sender], &self.cuts[receiver], &mut result);
         }
-        let accounts = self.commands.finish(listener);
+        let accounts = self.commands.finish(&mut result, listener);
         let Some(final_cut) = cuts::check_cuts(&self.plan, &self.cuts, &mut result) else {
             return result;
         };

@@ -36,7 +36,7 @@ pub enum Observation {
     /// An injected fault.
     Fault(FaultObservation),
     /// The resource use of one node process.
-    Sample(ResourceSample),
+    Sample(Box<ResourceSample>),
     /// Every region has its first leader.
     Started {
         /// The time since the first node process was started.
@@ -80,6 +80,17 @@ pub enum Observation {
         #[serde(default)]
         max_delay_us: u64,
     },
+    /// The latencies of host 0's idle disk and network.
+    Hardware(HardwareLatencies),
+}
+
+/// The median and the p99 of the operations that a commit cannot avoid.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HardwareLatencies {
+    /// A synced write of 4 KiB.
+    pub sync_us: [u64; 2],
+    /// A round trip of 4 KiB.
+    pub round_trip_us: [u64; 2],
 }
 
 impl Observation {
@@ -113,11 +124,12 @@ impl Observation {
                 ..
             })
             | Self::Reply(ReplyObservation { time_us, .. })
-            | Self::Sample(ResourceSample { time_us, .. })
             | Self::Barrier { time_us }
             | Self::ClientSample { time_us, .. }
             | Self::ReplicasRestored { time_us, .. } => *time_us = convert(*time_us),
+            Self::Sample(sample) => sample.time_us = convert(sample.time_us),
             Self::Cut(_)
+            | Self::Hardware(_)
             | Self::Probe(_)
             | Self::Started { .. }
             | Self::Truncated { .. }
@@ -459,4 +471,16 @@ pub struct ResourceSample {
     /// The share of `lock_hold_count` that exceeded [`LONG_LOCK_HOLD`].
     #[serde(default)]
     pub long_lock_hold_count: u64,
+    /// The time for which the node's lock was held.
+    #[serde(default)]
+    pub lock_hold_us: u64,
+    /// The time spent in synced writes.
+    #[serde(default)]
+    pub sync_us: u64,
+    /// The system share of `cpu_us`; measured only for a breakdown.
+    #[serde(default)]
+    pub system_cpu_us: u64,
+    /// The time for which the live threads waited for a CPU; measured only for a breakdown.
+    #[serde(default)]
+    pub cpu_wait_us: u64,
 }

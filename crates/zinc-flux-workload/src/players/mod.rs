@@ -82,6 +82,9 @@ pub struct Players {
     /// The indexes of the players whose first command of the launch is still due.
     launch_indexes: Range<usize>,
     next_arrival: Option<Duration>,
+    /// The current arrivals per second, and the time at which they change.
+    rate: (f64, Duration),
+    retry_timeout: Duration,
     pending_commands: FxHashMap<CommandKey, PendingCommand>,
     retries: VecDeque<(Duration, CommandKey)>,
     duplicate: Option<(Duration, PlayerRequest)>,
@@ -143,6 +146,8 @@ impl Players {
             plan: plan.clone(),
             distribution: Distribution::new(plan, &settings),
             launch_indexes: 0..settings.launch_duration_s.map_or(0, |_| players.len()),
+            rate: (0.0, Duration::ZERO),
+            retry_timeout: Duration::from_secs_f64(settings.retry_timeout_ms / 1e3),
             settings: Arc::new(settings),
             quiet_group: None,
             options,
@@ -213,7 +218,7 @@ impl Players {
             return Some(duplicate);
         }
         let settings = self.settings.clone();
-        let retry_time = now + Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);
+        let retry_time = now + self.retry_timeout;
         while let Some((_, key)) = self.retries.pop_front_if(|(time, _)| *time <= now) {
             if let Some(pending) = self.pending_commands.get_mut(&key) {
                 self.retries.push_back((retry_time, key));
@@ -316,33 +321,40 @@ impl Players {
     /// Draws the arrival after `previous`. Those of a launch are evenly spaced, and the later ones
     /// form a Poisson process with a piecewise constant rate.
     fn draw_arrival(&mut self, previous: Duration) -> Option<Duration> {
-        let settings = &*self.settings;
         if !self.launch_indexes.is_empty() {
             let fraction = self.launch_indexes.start as f64 / self.launch_indexes.end as f64;
             return Some(Duration::from_secs_f64(
-                settings.launch_duration_s? * fraction,
+                self.settings.launch_duration_s? * fraction,
             ));
         }
         let mut time = previous;
-        while time < self.plan.get_load_end() {
-            let mut rate = self.players.len() as f64 * settings.commands_per_player_per_s;
-            let mut rate_end = self.plan.get_load_end();
-            for burst in &settings.bursts {
-                let start = self.plan.to_run_time(burst.at_s);
-                let end = self.plan.to_run_time(burst.at_s + burst.duration_s);
-                if time < start {
-                    rate_end = rate_end.min(start);
-                } else if time < end {
-                    rate *= burst.rate_multiplier;
-                    rate_end = rate_end.min(end);
-                }
+        loop {
+            if time >= self.rate.1 {
+                self.rate = self.find_rate(time)?;
             }
+            let (rate, rate_end) = self.rate;
             match Duration::try_from_secs_f64(-(1.0 - self.rng.f64()).ln() / rate) {
                 Ok(gap) if gap < rate_end - time => return Some(time + gap),
                 _ => time = rate_end,
             }
         }
-        None
+    }
+
+    /// Returns the arrivals per second at `time` and their next change, or `None` after the load.
+    fn find_rate(&self, time: Duration) -> Option<(f64, Duration)> {
+        let mut rate = self.players.len() as f64 * self.settings.commands_per_player_per_s;
+        let mut rate_end = Some(self.plan.get_load_end()).filter(|&end| time < end)?;
+        for burst in &self.settings.bursts {
+            let start = self.plan.to_run_time(burst.at_s);
+            let end = self.plan.to_run_time(burst.at_s + burst.duration_s);
+            if time < start {
+                rate_end = rate_end.min(start);
+            } else if time < end {
+                rate *= burst.rate_multiplier;
+                rate_end = rate_end.min(end);
+            }
+        }
+        Some((rate, rate_end))
     }
 
     fn draw_command(

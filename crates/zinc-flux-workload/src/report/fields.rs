@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::RegionId;
 
+use super::breakdown::Breakdown;
 use super::faults::FaultReport;
 use super::latency::Latency;
 use super::performance::Performance;
@@ -70,6 +71,9 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     /// The load, second by second.
     pub time_series: Vec<SecondReport>,
+    /// Where the time of `fault_free_window_s` went, if that was requested.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
 }
 
 /// One second of the load.

@@ -45,6 +45,20 @@ impl LatencyHistogram {
         }
     }
 
+    pub(super) fn count_samples(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// Returns the share of the slowest 1% of `total` that this part of `total` has.
+    pub(super) fn calculate_tail_share(&self, total: &Self) -> f64 {
+        let threshold_us = total.0.value_at_quantile(0.99);
+        let count_slow = |histogram: &Histogram<u64>| match histogram.max() >= threshold_us {
+            true => histogram.count_between(threshold_us, histogram.max()),
+            false => 0,
+        };
+        count_slow(&self.0) as f64 / count_slow(&total.0).max(1) as f64
+    }
+
     pub(super) fn add_histogram(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes itself");
     }

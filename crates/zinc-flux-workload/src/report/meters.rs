@@ -5,6 +5,7 @@ use std::sync::Arc;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditVerdict;
 
+use super::breakdown_meter::BreakdownMeter;
 use super::carries::{Carry, CarryMatcher};
 use super::commands::CommandSeries;
 use super::delivery::{
@@ -38,6 +39,7 @@ struct LatencyMeters {
     /// Indexed by region.
     pause_finders: Vec<PauseFinder>,
     series: Series<LatencyHistogram>,
+    breakdown: Option<BreakdownMeter>,
 }
 
 impl DeliveryListener for LatencyMeters {
@@ -49,6 +51,9 @@ impl DeliveryListener for LatencyMeters {
         self.faults.add_latency(regions, scheduled_us, latency_us);
         if let Some(histogram) = self.series.find_mut(scheduled_us) {
             histogram.record_sample(latency_us);
+        }
+        if let Some(breakdown) = &mut self.breakdown {
+            breakdown.add_border_latency(link.sender, scheduled_us, latency_us);
         }
     }
 
@@ -102,6 +107,7 @@ impl Meters {
                     .map(|region| PauseFinder::new(&plan, region))
                     .collect(),
                 series: Series::new(&plan, LatencyHistogram::create_coarse()),
+                breakdown: None,
             },
             links: LinkTable::new(&plan, LinkDelivery::new),
             next_frames: vec![0; plan.world.regions.len()],
@@ -127,6 +133,10 @@ impl Meters {
         }
     }
 
+    pub fn enable_breakdown(&mut self) {
+        self.latencies.breakdown = Some(BreakdownMeter::new(&self.plan));
+    }
+
     pub fn count_records(&self) -> usize {
         let region_counts = (self.latencies.pause_finders.iter()).map(PauseFinder::count_records);
         let link_counts = self.links.iter().map(LinkDelivery::count_records);
@@ -135,7 +145,10 @@ impl Meters {
 
     pub fn record_observation(&mut self, observation: &Observation) {
         let LatencyMeters {
-            windows, faults, ..
+            windows,
+            faults,
+            breakdown,
+            ..
         } = &mut self.latencies;
         match *observation {
             Observation::Region(ref observation) => self.record_event(observation),
@@ -145,9 +158,17 @@ impl Meters {
                 fault_index,
                 time_us,
             } => faults.record_restoration(fault_index, time_us),
-            Observation::Sample(sample) => {
-                self.resources.add_sample(&sample);
-                if let Some(interval) = self.node_samples.replace_sample(sample) {
+            Observation::Hardware(latencies) => {
+                if let Some(breakdown) = breakdown {
+                    breakdown.hardware = Some(latencies);
+                }
+            }
+            Observation::Sample(ref sample) => {
+                self.resources.add_sample(sample);
+                if let Some(interval) = self.node_samples.replace_sample(**sample) {
+                    if let Some(breakdown) = breakdown {
+                        breakdown.add_node_interval(&interval);
+                    }
                     self.resources.add_interval(&interval);
                     (windows.iter_mut()).for_each(|window| window.add_node_interval(&interval));
                 }
@@ -187,8 +208,11 @@ impl Meters {
         self.latencies.pause_finders[receiver.0 as usize].record_event(observation);
         self.carries.record_event(observation);
         self.quiet_groups.record_event(observation);
-        // The first leaders precede the run, and have time zero.
-        if let RegionEvent::Acquired { .. } = observation.event {
+        if let RegionEvent::Acquired { term, .. } = observation.event {
+            if let Some(breakdown) = &mut self.latencies.breakdown {
+                breakdown.add_leader(receiver, term, observation.node);
+            }
+            // The first leaders precede the run, and have time zero.
             let load_end_us = to_microseconds(self.plan.get_load_end());
             self.leader_change_count += u64::from((1..=load_end_us).contains(&time_us));
         }
@@ -289,6 +313,7 @@ impl Meters {
         report.whole_run = windows.next().expect("the first window is the whole load");
         report.performance = windows.next().unwrap_or_else(|| report.whole_run.clone());
         report.faults = self.latencies.faults.build_reports(&self.plan);
+        report.breakdown = self.latencies.breakdown.map(BreakdownMeter::build_report);
         report.startup_ms = self.startup_us.map(to_milliseconds);
         report.leader_change_pause_ms = self.leader_change_pauses.calculate_percentiles();
         report.audit_duration_ms = self.audit_durations.calculate_percentiles();
@@ -308,6 +333,9 @@ impl Listener for Meters {
         }
         let (observation, region) = (tick.observation, tick.observation.region);
         self.latencies.pause_finders[region.0 as usize].add_tick(tick);
+        if let Some(breakdown) = &mut self.latencies.breakdown {
+            breakdown.add_tick(tick);
+        }
         // Two leaders with different phases may both run one frame.
         let first_frame = self.next_frames[region.0 as usize];
         self.next_frames[region.0 as usize] = first_frame.max(observation.frame + 1);
@@ -342,6 +370,14 @@ impl Listener for Meters {
         }
         self.commands.add_command(command, end_us, outcome);
         self.quiet_groups.add_command(command, end_us, outcome);
+        if let Some(breakdown) = self
+            .latencies
+            .breakdown
+            .as_mut()
+            .filter(|_| outcome.is_completed())
+        {
+            breakdown.add_command(command.region, command.scheduled_us, end_us);
+        }
         if outcome != ReplyOutcome::Shed {
             (self.latencies.faults).add_command(command.scheduled_us, end_us);
         }

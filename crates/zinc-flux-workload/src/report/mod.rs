@@ -4,6 +4,8 @@
 //! history reproduces it. Each barrier moves a *horizon*, before which every observation is known,
 //! and what precedes the horizon is reduced to sums and histograms.
 
+mod breakdown;
+mod breakdown_meter;
 mod carries;
 mod commands;
 mod delivery;
@@ -24,6 +26,7 @@ use std::sync::Arc;
 use crate::check::Checker;
 use crate::history::Observation;
 use crate::plan::Plan;
+pub use breakdown::{Breakdown, MachineBreakdown, PhaseBreakdown, TimeShares};
 pub use faults::FaultReport;
 pub use fields::{Report, SecondReport};
 pub use latency::{Latency, LatencyHistogram};
@@ -50,6 +53,11 @@ impl ReportBuilder {
             barrier_times_us: [0; 2],
             plan,
         }
+    }
+
+    /// Adds a [`Breakdown`] to the report. Call it before the first observation.
+    pub fn enable_breakdown(&mut self) {
+        self.meters.enable_breakdown();
     }
 
     /// Adds the next observation.

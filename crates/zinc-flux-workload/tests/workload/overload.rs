@@ -187,13 +187,13 @@ fn lock_holds_count_only_in_their_window() {
     let mut builder = ReportBuilder::new(build_plan(&["expected.fault_free_window_s=[1, 3]"]));
     // The window covers the intervals that end with the samples at 3 and 4 s.
     for (second, max_lock_hold_us) in (0..).zip([0, 90_000, 50_000, 3000, 1000, 70_000]) {
-        builder.record(Observation::Sample(ResourceSample {
+        builder.record(Observation::Sample(Box::new(ResourceSample {
             time_us: second * SECOND_US + 500,
             max_lock_hold_us,
             lock_hold_count: 1 + second * 1000,
             long_lock_hold_count: second * 2,
             ..ResourceSample::default()
-        }));
+        })));
     }
     let report = builder.finish();
     assert_eq!(report.performance.max_lock_hold_ms, Some(3.0));

@@ -1,9 +1,9 @@
 use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
-use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{
-    CommandObservation, FaultObservation, PlayerAction, RegionEvent, RegionObservation,
-    ReplyObservation, ReplyOutcome, ResourceSample,
+    CommandObservation, FaultObservation, HardwareLatencies, PlayerAction, RegionEvent,
+    RegionObservation, ReplyObservation, ReplyOutcome, ResourceSample,
 };
+use zinc_flux_workload::{Observation, ReportBuilder};
 
 use crate::assert_close;
 use crate::reference_run::{BORDER_LATENCY, CENTER, ReferenceRun, Scenario};
@@ -104,12 +104,13 @@ fn sums_cpu_over_the_processes_of_a_restarted_node() {
     // The load spans seconds 1 to 5: one busy second before the restart and one after it.
     for (process_id, time_s, cpu_s) in [(1, 0, 7), (1, 2, 9), (2, 3, 0), (2, 7, 2)] {
         let (time_us, cpu_us) = (time_s * 1_000_000, cpu_s * 1_000_000);
-        run.observations.push(Observation::Sample(ResourceSample {
-            process_id,
-            time_us,
-            cpu_us,
-            ..ResourceSample::default()
-        }));
+        run.observations
+            .push(Observation::Sample(Box::new(ResourceSample {
+                process_id,
+                time_us,
+                cpu_us,
+                ..ResourceSample::default()
+            })));
     }
     assert_close(run.build_report().performance.cpu_cores, 0.5, 1e-9);
 }
@@ -299,4 +300,54 @@ fn unanswered_command_fails_only_a_run_without_faults() {
             report.failures
         );
     }
+}
+
+#[test]
+fn breakdown_splits_the_border_latency_and_names_the_slowest_machine() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    // Commits take 3 ms of the 4. `CENTER` alone runs on machine 1, and its frames take 9 ms more.
+    for observation in &mut run.observations {
+        if let Observation::Region(observation) = observation {
+            match observation.event {
+                RegionEvent::Resolved { .. } => observation.time_us += 3000,
+                RegionEvent::Held { sender: CENTER, .. } => observation.time_us += 9000,
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(run.build_report().breakdown, None);
+    let mut builder = ReportBuilder::new(run.plan.clone());
+    builder.enable_breakdown();
+    builder.record(Observation::Hardware(HardwareLatencies {
+        sync_us: [1000, 2000],
+        round_trip_us: [200, 400],
+    }));
+    for second in 0..6 {
+        builder.record(Observation::Sample(Box::new(ResourceSample {
+            node: 2,
+            time_us: second * 1_000_000,
+            cpu_us: second * 500_000,
+            system_cpu_us: second * 100_000,
+            cpu_wait_us: second * 250_000,
+            ..ResourceSample::default()
+        })));
+    }
+    (run.observations.into_iter()).for_each(|observation| builder.record(observation));
+    let breakdown = builder.finish().breakdown.unwrap();
+    let expected_durations_ms = [[0.0, 0.0], [3.0, 3.0], [1.0, 10.0], [4.0, 13.0]];
+    for (phase, expected_ms) in breakdown.phases.iter().zip(expected_durations_ms) {
+        assert_close(phase.duration_ms[0], expected_ms[0], 0.01);
+        assert_close(phase.duration_ms[1], expected_ms[1], 0.01);
+        assert_close(phase.machine_medians_ms[0], expected_ms[0], 0.01);
+        assert_close(phase.machine_medians_ms[2], expected_ms[1], 0.01);
+    }
+    assert_close(breakdown.phases[3].limit_ms.unwrap()[0], 1.3, 1e-9);
+    let machine = &breakdown.slowest_machines[0];
+    assert_eq!(
+        (machine.machine_index, machine.slow_sample_fraction),
+        (Some(1), 1.0)
+    );
+    assert_close(machine.ticks_per_s, 20.0, 0.02);
+    assert_close(machine.cpu_wait_ratio, 0.5, 1e-9);
+    assert_close(breakdown.last_nodes.computing, 0.4, 1e-9);
 }

@@ -131,7 +131,7 @@ impl Uploader {
         let are_players_done = self.state.are_local_players_done.load(Ordering::SeqCst);
         let flushed_barrier_count = self.state.flushed_barrier_count.load(Ordering::SeqCst);
         let is_last = self.state.are_local_nodes_stopped.load(Ordering::SeqCst);
-        let mut queue = self.state.take_observations().into_iter();
+        let mut queue = self.state.take_batches().into_iter().flatten().peekable();
         loop {
             let mut observations: Vec<_> =
                 queue.by_ref().take(MAX_UPLOAD_OBSERVATION_COUNT).collect();
@@ -145,7 +145,7 @@ impl Uploader {
                     }
                 });
             }
-            let is_complete = queue.len() == 0;
+            let is_complete = queue.peek().is_none();
             self.upload_count += 1;
             self.send_request(&HostRequest::Upload {
                 sequence: self.upload_count,
