@@ -16,6 +16,9 @@ pub struct ClusterFile {
     /// The PEM certificates of the authority that signed the nodes' certificates, for HTTPS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<String>,
+    /// After a salvage, the world that clients must reach, or a successor of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub world_id: Option<String>,
     /// The nodes.
     pub nodes: Vec<ClusterNode>,
     /// The `term` of each group's latest recovery with this file, by `WORLD_ID/GROUP`, where `GROUP`

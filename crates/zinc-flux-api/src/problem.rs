@@ -33,6 +33,9 @@ impl Problem {
     /// The `code` of an attempt that an overloaded region refused with status 429, and did not execute.
     /// An earlier attempt with the same key may have been executed.
     pub const NOT_ADMITTED: &str = "not_admitted";
+    /// The code of a request that was not executed, because its [`WORLD_HEADER`](crate::WORLD_HEADER)
+    /// names a world that the node's neither is nor succeeds.
+    pub const WRONG_WORLD: &str = "wrong_world";
 
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {

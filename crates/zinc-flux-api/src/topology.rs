@@ -133,4 +133,52 @@ pub struct RestorePlan {
     /// Replaces the regions and borders of the plan's definition.
     #[schema(value_type = Object)]
     pub topology: WorldTopology,
+    /// The tokens and members of a salvaged world.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access: Option<InheritedAccess>,
+}
+
+/// In a response, the ID of the node's world, once that runs. In a request, the client's world: a node
+/// executes the request only if it belongs to that world or to a successor of it.
+pub const WORLD_HEADER: &str = "zinc-flux-world";
+
+/// The tokens and members with which a restored world starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InheritedAccess {
+    /// The tokens.
+    pub tokens: Vec<InheritedToken>,
+    /// The draining and the removed nodes. An active one joins when it starts.
+    pub nodes: Vec<InheritedNode>,
+}
+
+/// A token without its secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InheritedToken {
+    /// The token's name.
+    pub name: String,
+    /// The SHA-256 of its secret.
+    #[schema(value_type = Vec<u8>)]
+    pub secret_hash: [u8; 32],
+    /// The names of its scopes.
+    pub scopes: Vec<String>,
+}
+
+/// A member of a salvaged world.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InheritedNode {
+    /// The node's ID.
+    pub id: u32,
+    /// Whether it may hold replicas.
+    pub state: crate::NodeState,
+    /// The `host:port` at which peers reach it.
+    pub peer_address: String,
+    /// The URL of its HTTP API.
+    pub http_url: String,
+    /// Its machine.
+    pub machine: String,
+    /// The machine's rack.
+    pub rack: Option<String>,
 }

@@ -56,6 +56,8 @@ pub enum Command {
         #[command(flatten)]
         creation: CreationArguments,
     },
+    /// Freeze a world that has lost a quorum, and save what its nodes hold for `restore`
+    Salvage(SalvageArguments),
     /// Run, add, drain and remove nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -180,11 +182,29 @@ pub struct CreationArguments {
     /// Validate the input and print its totals, without contacting a node
     #[arg(long)]
     pub dry_run: bool,
-    /// The number of nodes to wait for [default: all nodes of the cluster file]
+    /// The number of nodes to wait for [default: all nodes of the cluster file, or those that a salvage has read]
     #[arg(long, value_name = "N", value_parser = parse_node_count)]
     pub nodes: Option<u32>,
     #[command(flatten)]
     pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct SalvageArguments {
+    /// The backup file to write
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["dry_run", "abort"])]
+    pub output: Option<PathBuf>,
+    /// Print the report without freezing or writing anything
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Continue although commits may be missing
+    #[arg(long)]
+    pub accept_data_loss: bool,
+    /// Resume a world that an interrupted salvage has left frozen
+    #[arg(long, conflicts_with_all = ["output", "dry_run", "accept_data_loss", "json"])]
+    pub abort: bool,
+    #[command(flatten)]
+    pub report: ReportArguments,
 }
 
 #[derive(Args)]
@@ -309,6 +329,14 @@ pub enum NodeCommand {
     Run(RunArguments),
     /// Write the configuration of a further node, which joins when it starts
     Add(AddNodeArguments),
+    /// Set `successor` in every node configuration beside the cluster file, from the output of `salvage`
+    PrepareRestore {
+        /// The output of `salvage`
+        file: PathBuf,
+        /// The cluster file, in the directory that `configure` or `up` wrote
+        #[arg(long, value_name = "FILE", env = "ZINC_FLUX_CLUSTER", default_value = DEFAULT_CLUSTER_FILE)]
+        cluster: PathBuf,
+    },
     /// Move every replica off a node, and wait until none is left
     Drain(NodeArguments),
     /// Let a drained node hold replicas again

@@ -58,6 +58,15 @@ impl AtomicFile {
             .with_context(|| format_write_error(&self.path))
     }
 
+    /// Makes the contents durable, so that only the renaming in `commit_file` can still fail.
+    pub fn sync_file(&mut self) -> Result<()> {
+        (self
+            .writer
+            .flush()
+            .and_then(|()| self.writer.get_ref().as_file().sync_all()))
+        .with_context(|| format_write_error(&self.path))
+    }
+
     pub fn commit_file(self) -> Result<()> {
         let persist_file = || {
             let file = self.writer.into_inner()?;

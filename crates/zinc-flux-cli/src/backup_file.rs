@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zinc_flux::audit::{CutReport, audit_cut};
 use zinc_flux::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux::{RegionId, RegionOutline, RegionState};
+use zinc_flux::{RegionId, RegionOutline, RegionState, SuccessorConfig, WorldId};
+use zinc_flux_api::InheritedAccess;
 
 use crate::atomic_file::AtomicFile;
 
@@ -36,6 +37,44 @@ pub struct BackupHeader {
     pub regions: Option<RegionSet>,
     #[serde(default)]
     pub removed_regions: RegionSet,
+    /// Present in the output of a salvage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succession: Option<Succession>,
+}
+
+/// How the nodes of a salvaged world continue.
+#[derive(Serialize, Deserialize)]
+pub struct Succession {
+    /// The `world_id` of their configurations.
+    pub first_world_id: WorldId,
+    /// Their new setting.
+    pub successor: SuccessorConfig,
+    /// The number of nodes that a restore waits for.
+    pub node_count: u32,
+    pub access: InheritedAccess,
+}
+
+impl Succession {
+    /// Iterates over the IDs of the first world and of each successor.
+    pub fn iter_world_ids(&self) -> impl DoubleEndedIterator<Item = String> {
+        let world_ids = std::iter::once(&self.first_world_id).chain(&self.successor.world_ids);
+        world_ids.map(WorldId::to_string)
+    }
+
+    pub fn get_successor_id(&self) -> String {
+        (self.iter_world_ids().next_back()).expect("there is a first world")
+    }
+}
+
+/// Refuses a `path` that holds anything other than an earlier backup.
+pub fn create_backup_file(path: &Path) -> Result<AtomicFile> {
+    let file = AtomicFile::create(path)?;
+    ensure!(
+        is_backup_file(path) || !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+        "{} exists and is not a backup; choose another path",
+        path.display()
+    );
+    Ok(file)
 }
 
 pub fn is_backup_file(path: &Path) -> bool {
@@ -52,14 +91,12 @@ pub struct BackupWriter {
 }
 
 impl BackupWriter {
-    /// Refuses a `path` that holds anything other than an earlier backup.
     pub fn create(path: &Path, header: BackupHeader) -> Result<Self> {
-        let file = AtomicFile::create(path)?;
-        ensure!(
-            is_backup_file(path) || !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
-            "{} exists and is not a backup; choose another path",
-            path.display()
-        );
+        Self::new(create_backup_file(path)?, header)
+    }
+
+    /// `file` is from [`create_backup_file`].
+    pub fn new(file: AtomicFile, header: BackupHeader) -> Result<Self> {
         let header_bytes = serde_json::to_vec(&header)?;
         let mut writer = Self {
             file,
@@ -78,13 +115,19 @@ impl BackupWriter {
         self.write_section(snapshot)
     }
 
-    pub fn commit_backup(mut self) -> Result<()> {
+    pub fn commit_backup(self) -> Result<()> {
+        self.finish_backup()?.commit_file()
+    }
+
+    /// Verifies the backup and syncs it under its temporary name.
+    pub fn finish_backup(mut self) -> Result<AtomicFile> {
         // A quantity may have been added after the cut, and after the removal of one of its regions.
         let topology = self.verifier.build_topology(&self.header)?;
         (topology.validate(self.header.definition.quantities.len()))
             .context("the cut has no room for a later quantity; run the command again")?;
         self.file.write_bytes(&self.hasher.finalize())?;
-        self.file.commit_file()
+        self.file.sync_file()?;
+        Ok(self.file)
     }
 
     fn write_section(&mut self, bytes: &[u8]) -> Result<()> {

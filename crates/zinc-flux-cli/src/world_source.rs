@@ -11,7 +11,7 @@ use zinc_flux::{RegionId, RegionState};
 use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
 use crate::arguments::WorldArguments;
-use crate::backup_file::Backup;
+use crate::backup_file::{Backup, Succession};
 use crate::import::{ImportedWorld, read_import};
 use crate::output::start_progress_bar;
 
@@ -82,6 +82,14 @@ impl WorldSource {
             Contents::Generated(_) => None,
             Contents::Imported(world) => world.exported_from.as_deref(),
             Contents::Restored(backup) => Some(&backup.header.world_id),
+        }
+    }
+
+    /// Returns how the nodes continue, if the input is the output of a salvage.
+    pub fn get_succession(&self) -> Option<&Succession> {
+        match &self.contents {
+            Contents::Restored(backup) => backup.header.succession.as_ref(),
+            _ => None,
         }
     }
 

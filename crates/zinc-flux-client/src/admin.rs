@@ -101,6 +101,21 @@ fn retain_unknown_outcome(error: ClientError, unknown_key: Option<CommandKey>) -
 }
 
 impl Client {
+    /// Sends one encoded request of a salvage to the node at `url`, and returns the encoded response.
+    /// `idle_timeout` is the longest time without progress.
+    pub async fn send_salvage_request(
+        &self,
+        url: &str,
+        request: Bytes,
+        idle_timeout: std::time::Duration,
+    ) -> Result<Bytes, ClientError> {
+        let request = ApiRequest::new(Method::POST, "/v1/salvage")
+            .with_body("application/octet-stream", request)
+            .with_timeout(idle_timeout);
+        let url = crate::routes::parse_node_url(url)?;
+        self.transport.fetch_bytes_from(&url, &request).await
+    }
+
     /// Begins or resumes the creation of the world.
     pub async fn begin_world(&self, plan: &WorldPlan) -> Result<CreationProgress, ClientError> {
         let request = ApiRequest::new(Method::PUT, "/v1/world/creation").with_json(plan);

@@ -13,6 +13,8 @@ pub struct ClientConfig {
     pub token: String,
     /// The PEM certificates of the authority that signed the nodes' certificates, for HTTPS.
     pub ca_certificate: Option<String>,
+    /// The world to reach, or a successor of it. By default it is that of the first node that answers.
+    pub world_id: Option<String>,
     /// Whether requests go directly to the URLs that region leaders advertise, which saves one hop.
     /// The default is true; behind a tunnel or a load balancer, false uses only `urls`.
     pub routes_to_leaders: bool,
@@ -39,6 +41,7 @@ impl ClientConfig {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             ca_certificate: None,
+            world_id: None,
             routes_to_leaders: true,
             retry_timeout: Duration::from_secs(30),
             command_attempt_timeout: Duration::from_secs(2),
@@ -52,6 +55,7 @@ impl From<&ClusterFile> for ClientConfig {
     fn from(file: &ClusterFile) -> Self {
         Self {
             ca_certificate: file.ca_certificate.clone(),
+            world_id: file.world_id.clone(),
             ..Self::new(file.nodes.iter().map(|node| &node.http_url), &file.token)
         }
     }

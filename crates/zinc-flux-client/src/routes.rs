@@ -3,6 +3,8 @@
 //! Invariant: routes are only hints, because every node forwards to the leader. The token is never
 //! sent unencrypted to an address other than loopback.
 
+mod world_pin;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 use url::{Host, Url};
 use zinc_flux_api::RouteTable;
 
+pub(crate) use self::world_pin::WorldPin;
 use crate::ClientError;
 
 /// The least time for which a leader is avoided after it failed to answer. Its other regions keep

@@ -12,10 +12,11 @@ use reqwest::{Certificate, Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use zinc_flux_api::{CommandKey, LEADER_HEADER};
+use zinc_flux_api::{CommandKey, LEADER_HEADER, WORLD_HEADER};
 
 use crate::idle_timeout::{read_with_idle_timeout, send_with_idle_timeout};
-use crate::routes::{NodeUrl, Routes};
+use crate::routes::{NodeUrl, Routes, WorldPin};
+
 use crate::{ClientConfig, ClientError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -147,6 +148,7 @@ impl ApiRequest {
 pub(crate) struct Transport {
     pub config: ClientConfig,
     pub routes: Mutex<Routes>,
+    pub world_pin: WorldPin,
     http_client: reqwest::Client,
 }
 
@@ -170,6 +172,7 @@ impl Transport {
             .build()
             .map_err(convert_certificate_error)?;
         Ok(Self {
+            world_pin: WorldPin::new(config.world_id.as_deref())?,
             config,
             routes,
             http_client,
@@ -317,7 +320,13 @@ impl Transport {
             builder = builder.header(CONTENT_TYPE, *content_type);
             body = bytes.clone();
         }
-        send_with_idle_timeout(builder, body, request.attempt_timeout).await
+        let world_id = self.world_pin.get_value();
+        if let Some(world_id) = &world_id {
+            builder = builder.header(WORLD_HEADER, world_id);
+        }
+        let response = send_with_idle_timeout(builder, body, request.attempt_timeout).await?;
+        (self.world_pin).record_response(&world_id, response.headers());
+        Ok(response)
     }
 
     async fn read_body(

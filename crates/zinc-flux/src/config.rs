@@ -24,6 +24,12 @@ const SECONDS_PER_YEAR: f64 = 365.0 * 86_400.0;
 pub struct NodeConfig {
     /// The world. Peers and data directories of any other world are refused.
     pub world_id: WorldId,
+    /// After a salvage, the world in which the node continues.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<crate::SuccessorConfig>,
+    /// The worlds that `world_id` succeeds, oldest first. [`NodeConfig::resolve_successor`] sets them.
+    #[serde(skip)]
+    pub ancestor_ids: Vec<WorldId>,
     /// The node's ID, unique in the world.
     pub node_id: NodeId,
     /// The directory of the write-ahead log.
@@ -150,6 +156,8 @@ impl NodeConfig {
     pub fn new(world_id: WorldId, node_id: NodeId, data_dir: impl Into<PathBuf>) -> Self {
         Self {
             world_id,
+            successor: None,
+            ancestor_ids: Vec::new(),
             node_id,
             data_dir: data_dir.into(),
             machine: None,
@@ -211,6 +219,16 @@ impl NodeConfig {
 
     /// Checks every value, without touching the file system or the network.
     pub fn validate(&self) -> Result<(), ConfigError> {
+        if let Some(successor) = &self.successor {
+            let world_ids = BTreeSet::from_iter(successor.world_ids.iter().chain([&self.world_id]));
+            check_value(
+                world_ids.len() > successor.world_ids.len().max(1),
+                "successor.world_ids",
+                format_args!("a list of {} IDs", successor.world_ids.len()),
+                "one or more distinct IDs other than world_id",
+            )?;
+            return self.clone().resolve_successor().validate();
+        }
         let Self {
             clock_rate,
             audit_interval_s,

@@ -82,7 +82,7 @@ pub(crate) fn check_config_files(node: &NodeHandle) {
     let check_files = || -> Result<(), StartError> {
         let reload_result = node.reload_certificates();
         let next_config = node.get_config().file_path.as_ref().map(NodeConfig::load);
-        let Some(next_config) = next_config.transpose()? else {
+        let Some(next_config) = next_config.transpose()?.map(NodeConfig::resolve_successor) else {
             return Ok(reload_result?);
         };
         if Credentials::load_for_node(&next_config)?.is_none() {

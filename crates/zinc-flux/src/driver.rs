@@ -14,6 +14,7 @@ use std::sync::{Arc, Condvar, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use zinc_flux_cluster::control::salvage::Freeze;
 use zinc_flux_cluster::{
     FatalError, NodeCore, Now, RequestError, RequestId, RequestResult, SnapshotJob,
 };
@@ -547,6 +548,7 @@ fn deliver_transport_event(core: &mut NodeCore, now: Now, event: TransportEvent)
         }
         TransportEvent::Activity(peer_id) => core.handle_peer_activity(now, peer_id),
         TransportEvent::Removal(version) => core.handle_removal_notice(version),
+        TransportEvent::Succession => core.merge_freeze(now, Freeze::SUPERSEDED),
         TransportEvent::Disconnected(peer_id) => core.handle_peer_disconnected(now, peer_id),
     }
 }

@@ -25,6 +25,7 @@ mod node_lock;
 mod poller;
 mod quantizer;
 mod scheduler;
+mod successor;
 mod tick;
 mod token_hash;
 mod topology;
@@ -47,6 +48,7 @@ pub use layout::{
 pub use node::{Node, StartError};
 pub use quantizer::{QuantizeError, Quantizer};
 pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_scheduler};
+pub use successor::SuccessorConfig;
 pub use tick::{Batch, Tick};
 pub use token_hash::hash_bootstrap_token;
 pub use zinc_flux_cluster::control::{

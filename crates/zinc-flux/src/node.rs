@@ -72,6 +72,8 @@ pub struct Node {
 impl Node {
     /// Recovers the data directory and starts the node's threads.
     pub fn start(config: NodeConfig) -> Result<Self, StartError> {
+        config.validate()?;
+        let config = config.resolve_successor();
         let environment = Environment::new(&config.data_dir);
         Self::start_with_environment(config, environment)
     }
@@ -82,6 +84,7 @@ impl Node {
         environment: Environment,
     ) -> Result<Self, StartError> {
         config.validate()?;
+        let config = config.resolve_successor();
         let descriptor_budget = DescriptorBudget::acquire()?;
         let Environment {
             clock,
@@ -107,6 +110,9 @@ impl Node {
                 registry,
                 packet_filter,
             )?);
+        }
+        if let Some(transport) = &mut transport {
+            transport.ancestor_ids.clone_from(&config.ancestor_ids);
         }
         let http_address = config.http.as_ref().map(|http| http.listen_address);
         let http_listener = http_address

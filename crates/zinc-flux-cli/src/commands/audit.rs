@@ -126,6 +126,7 @@ async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
         topology_version: audit.topology_version.unwrap_or(0),
         regions: audit.regions.clone(),
         removed_regions: client.get_topology().await?.removed_regions,
+        succession: None,
     };
     let mut writer = BackupWriter::create(path, header)?;
     download_cut(client, &audit, transfer_count, Ok, |snapshot| {

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use zinc_flux::RegionId;
 use zinc_flux::audit::audit_cut;
 use zinc_flux::world::WorldTopology;
-use zinc_flux_api::{RestorePlan, WorldPlan};
+use zinc_flux_api::{Problem, RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
@@ -44,21 +44,36 @@ pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArgumen
         ))?;
         return print_totals(&source);
     }
-    let cluster_file = arguments.connection.load_cluster_file()?;
+    let mut cluster_file = arguments.connection.load_cluster_file()?;
     let timeout = arguments.connection.timeout;
+    let mut node_count = cluster_file.nodes.len() as u32;
+    if let Some(succession) = source.get_succession() {
+        let world_id = create_client(&cluster_file, timeout)?
+            .get_status()
+            .await?
+            .world_id;
+        // Nodes of the salvaged world may still run.
+        if succession.iter_world_ids().any(|id| id == world_id) {
+            cluster_file.world_id = Some(succession.get_successor_id());
+            node_count = node_count.min(succession.node_count);
+        }
+    }
     let client = create_client(&cluster_file, timeout)?;
-    if let Some(world) = client
-        .get_status()
-        .await?
-        .world
-        .filter(|world| world.is_running)
-    {
+    let status = client.get_status().await.map_err(|error| {
+        let code = error.as_problem().map(|problem| problem.code.as_str());
+        let remedy = "restart the nodes with the `successor` setting that `salvage` printed";
+        match code == Some(Problem::WRONG_WORLD) {
+            true => anyhow::Error::from(error).context(remedy),
+            false => error.into(),
+        }
+    })?;
+    if let Some(world) = status.world.filter(|world| world.is_running) {
         bail!(
             "the cluster already runs world \"{}\"; a new world needs nodes with a new world ID, from `zinc-flux configure` or `zinc-flux up --no-init --data-dir DIR`",
             escape_control_characters(&world.name)
         );
     }
-    let node_count = arguments.nodes.unwrap_or(cluster_file.nodes.len() as u32);
+    let node_count = arguments.nodes.unwrap_or(node_count);
     create_world(&client, source, node_count, timeout).await?;
     print_line(format!("{summary}. It is running."))
 }
@@ -70,9 +85,19 @@ pub async fn create_world(
     node_count: u32,
     timeout: Duration,
 ) -> Result<()> {
+    let mut access = None;
     if let Some(old_world_id) = source.get_old_world_id() {
+        let world_id = client.get_status().await?.world_id;
+        access = source.get_succession().map(|succession| {
+            let mut access = succession.access.clone();
+            // In any other cluster, the IDs belong to other nodes.
+            access
+                .nodes
+                .retain(|_| world_id == succession.get_successor_id());
+            access
+        });
         ensure!(
-            client.get_status().await?.world_id != old_world_id,
+            world_id != old_world_id,
             "the nodes have world ID {old_world_id}, which is that of the saved world, so its other nodes could join them; create nodes with a new world ID with `zinc-flux configure`"
         );
     }
@@ -86,11 +111,16 @@ pub async fn create_world(
     let topology = source.build_topology();
     let region_count = topology.regions.len();
     let bar = start_progress_bar("Creating regions", Some(region_count));
-    let mut progress = if topology == WorldTopology::from_definition(&plan.definition) {
+    let is_initial_topology = topology == WorldTopology::from_definition(&plan.definition);
+    let mut progress = if is_initial_topology && access.is_none() {
         client.begin_world(&plan).await?
     } else {
         client
-            .begin_restore(&RestorePlan { plan, topology })
+            .begin_restore(&RestorePlan {
+                plan,
+                topology,
+                access,
+            })
             .await?
     };
     let mut timer = ProgressTimer::new(timeout);

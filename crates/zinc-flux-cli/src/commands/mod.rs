@@ -11,8 +11,10 @@ mod region;
 mod registry;
 mod repair;
 mod run_node;
+mod salvage;
 mod sources;
 mod status;
+mod successor;
 mod topology;
 mod up;
 
@@ -43,6 +45,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Restore { file, creation } => {
             init::initialize_cluster(WorldSource::load_backup(&file)?, &creation).await
         }
+        Command::Salvage(arguments) => salvage::run_salvage(&arguments).await,
         Command::Status(arguments) => status::print_status(&arguments).await,
         Command::Audit(arguments) => audit::run_audit(&arguments).await,
         Command::Backup { file, connection } => audit::save_backup(&file, &connection).await,
@@ -72,6 +75,9 @@ async fn run_node_command(command: NodeCommand) -> Result<()> {
     match command {
         NodeCommand::Run(arguments) => run_node::run_node(&arguments),
         NodeCommand::Add(arguments) => configure::add_node(&arguments).await,
+        NodeCommand::PrepareRestore { file, cluster } => {
+            successor::prepare_restore(&file, &cluster)
+        }
         NodeCommand::Drain(arguments) => {
             membership::set_node_state(&arguments, NodeState::Draining).await
         }

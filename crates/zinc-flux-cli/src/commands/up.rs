@@ -19,6 +19,7 @@ use zinc_flux_api::{ClusterFile, ClusterNode, ClusterStatus};
 use zinc_flux_client::Client;
 
 use super::init::create_world;
+use super::successor::{check_succession, write_successor};
 use crate::arguments::UpArguments;
 use crate::atomic_file::write_json_file;
 use crate::cluster_file::{
@@ -70,7 +71,7 @@ pub async fn run_cluster(arguments: &UpArguments) -> Result<()> {
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
     );
-    let mut cluster = LocalCluster::open(arguments, source.checksum)
+    let mut cluster = LocalCluster::open(arguments, &source)
         .with_context(|| format!("cannot use --data-dir {}", arguments.data_dir.display()))?;
     let mut supervisor = Supervisor::default();
     let result = tokio::select! {
@@ -85,7 +86,8 @@ pub async fn run_cluster(arguments: &UpArguments) -> Result<()> {
 }
 
 impl LocalCluster {
-    fn open(arguments: &UpArguments, input_checksum: u64) -> Result<Self> {
+    fn open(arguments: &UpArguments, source: &WorldSource) -> Result<Self> {
+        let input_checksum = source.checksum;
         fs::create_dir_all(&arguments.data_dir)?;
         let directory = arguments.data_dir.canonicalize()?;
         let lock = File::open(&directory)?;
@@ -106,16 +108,23 @@ impl LocalCluster {
             };
             write_json_file(&manifest_path, &manifest)?;
         }
-        let manifest: Manifest =
+        let mut manifest: Manifest =
             serde_json::from_slice(&fs::read(&manifest_path)?).context(MANIFEST_FILE_NAME)?;
-        manifest.check_arguments(arguments, input_checksum)?;
         let mut configs = load_node_configs(&directory)?;
+        if let Some(succession) = source.get_succession()
+            && manifest.input_checksum != Some(input_checksum)
+            && check_succession(&configs, succession).is_ok()
+        {
+            configs = write_successor(&directory, succession)?;
+            (manifest.input_checksum, manifest.is_creation_pending) = (Some(input_checksum), true);
+            write_json_file(&manifest_path, &manifest)?;
+        }
+        manifest.check_arguments(arguments, input_checksum)?;
         if manifest.input_checksum.is_some() && !manifest.is_creation_pending {
             ensure!(!configs.is_empty(), "its node configurations are missing");
             ensure!(
-                !configs
-                    .iter()
-                    .all(|config| is_directory_empty(&config.data_dir)),
+                !(configs.iter().cloned())
+                    .all(|config| is_directory_empty(&config.resolve_successor().data_dir)),
                 "the data directory of every node is empty; use --restore with a new --data-dir"
             );
         } else if configs.is_empty() {

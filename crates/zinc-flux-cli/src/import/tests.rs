@@ -244,6 +244,7 @@ fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
     };
     let backup = Backup {
         header: BackupHeader {
+            succession: None,
             world_id: "1".to_owned(),
             epoch: 0,
             unix_time_ms: 0,

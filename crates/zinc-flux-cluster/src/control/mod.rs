@@ -24,6 +24,7 @@ mod recovery;
 mod release;
 mod replica;
 mod restart_check;
+pub mod salvage;
 mod tick_meter;
 mod view_cache;
 mod view_refresh;
@@ -59,6 +60,7 @@ use protocol::send_outcome;
 use readiness::ReadinessChecks;
 pub use release::NO_RECOVERY_NEEDED;
 use release::{ReleaseCaller, ReleaseScheduler};
+use salvage::FreezeState;
 use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.
@@ -71,6 +73,7 @@ pub(crate) struct Control {
     release_scheduler: ReleaseScheduler,
     sync_waiters: SyncWaiters,
     view_refresher: ViewRefresher,
+    freeze: FreezeState,
 }
 
 impl Control {
@@ -84,6 +87,7 @@ impl Control {
             release_scheduler: ReleaseScheduler::new(context.now.monotonic),
             sync_waiters: SyncWaiters::default(),
             view_refresher: ViewRefresher::default(),
+            freeze: FreezeState::new(context, node_values),
         }
     }
 
@@ -94,6 +98,9 @@ impl Control {
         regions: &mut dyn LocalRegions,
         shards: &ShardHost,
     ) {
+        if self.freeze.get_active().is_some() {
+            return self.spread_freeze(context);
+        }
         self.agent.process(context, regions, shards);
         self.directory.process(context);
         self.start_readiness_broadcast(context);
@@ -108,10 +115,13 @@ impl Control {
         context: &Context,
         regions: &dyn LocalRegions,
     ) -> bool {
-        self.agent.expedite_report(context, regions)
+        self.freeze.get_active().is_none() && self.agent.expedite_report(context, regions)
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        if let Some(time) = self.freeze.get_next_timeout() {
+            return Some(time);
+        }
         self.agent
             .get_next_timeout()
             .into_iter()
@@ -177,8 +187,12 @@ impl Control {
         self.agent.schedule_report(context);
     }
 
-    /// Compares tokens and membership with `peer`, if the directory is unreachable.
+    /// Compares tokens and membership with `peer`, if the directory is unreachable. A frozen node
+    /// passes on its freeze instead.
     pub(crate) fn probe_access(&mut self, context: &mut Context, peer: NodeId) {
+        if self.freeze.get_active().is_some() {
+            return self.freeze.send_notice(context, peer);
+        }
         let (access, view) = self.agent.get_access_and_view();
         access.probe_peer(context, view, peer);
     }
@@ -232,13 +246,38 @@ impl Control {
             }
             request => (0, request),
         };
+        let is_diagnosis = matches!(
+            request,
+            Public(ControlRequest::GetView | ControlRequest::GetStatus)
+                | Peer(PeerRequest::GetReport)
+        );
         let outcome = match request {
+            Public(ControlRequest::MergeFreeze(freeze)) => {
+                self.freeze.handle_notice(context, reply_to.node, freeze);
+                Ok(Some(ControlResponse::Done))
+            }
+            _ if self.freeze.get_active().is_some() && !is_diagnosis => {
+                self.freeze.require_running().map(|()| None)
+            }
+            Public(ControlRequest::BeginSuccessor(plan, topology, access)) => {
+                let (topology, access) = (Some(topology), Some(access));
+                self.begin_world(
+                    context,
+                    reply_to,
+                    WorldInput {
+                        plan,
+                        topology,
+                        access,
+                    },
+                )
+            }
             Public(ControlRequest::BeginWorld(plan)) => self.begin_world(
                 context,
                 reply_to,
                 WorldInput {
                     plan,
                     topology: None,
+                    access: None,
                 },
             ),
             Public(ControlRequest::BeginRestore(plan, topology)) => self.begin_world(
@@ -247,6 +286,7 @@ impl Control {
                 WorldInput {
                     plan,
                     topology: Some(topology),
+                    access: None,
                 },
             ),
             Peer(PeerRequest::StageRegion(staged)) => self.stage_region(context, staged),
@@ -381,6 +421,14 @@ impl Control {
                 "expected a control response".to_owned(),
             )),
         });
+        // A late view could delete a replica that a salvage reads.
+        let result =
+            match result {
+                Ok(ControlResponse::Peer(
+                    PeerResponse::Directives(..) | PeerResponse::View(..),
+                )) if self.freeze.get_active().is_some() => Err(RequestError::Timeout),
+                result => result,
+            };
         if self.view_refresher.is_awaiting(id) {
             return (self.view_refresher).finish_read(context, &mut self.agent, result);
         }

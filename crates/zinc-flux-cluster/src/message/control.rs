@@ -13,7 +13,7 @@ use super::error::ControlError;
 use super::peer::{PeerRequest, PeerResponse};
 use super::status::{AuditRecord, ClusterStatus};
 use super::topology::{ChangeProgress, TopologyChange};
-use super::view::{ClusterView, MemberState, TokenRecord, WorldPlan};
+use super::view::{ClusterView, InheritedAccess, MemberState, TokenRecord, WorldPlan};
 
 /// A request about the cluster. Each variant names its [`ControlResponse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +106,11 @@ pub enum ControlRequest {
     ListOutdatedNodes(LogId),
     /// Like `BeginWorld`, with the regions and borders of a backup instead of those of the definition.
     BeginRestore(Arc<WorldPlan>, Arc<WorldTopology>),
+    /// Passes the state of the latest salvage to the receiving node. Returns `Done`.
+    #[doc(hidden)]
+    MergeFreeze(Freeze),
+    /// Like `BeginRestore`, for the output of a salvage.
+    BeginSuccessor(Arc<WorldPlan>, Arc<WorldTopology>, Arc<InheritedAccess>),
     /// Begins a change, and then acts like `AwaitTopologyChange`.
     ChangeTopology {
         /// A UUIDv7 that a retry repeats, as for `Keyed`.
@@ -208,6 +213,7 @@ impl ControlRequest {
             | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
             | Self::BeginRestore(..)
+            | Self::BeginSuccessor(..)
             | Self::ChangeTopology { .. }
             | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
@@ -315,4 +321,44 @@ pub struct RecoveryReport {
     pub is_applied: bool,
     /// The term of the kept log's last entry after the recovery; 0 for a dry run.
     pub term: u64,
+}
+
+/// The state of a world's latest salvage. A node keeps the greatest value that it has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Freeze {
+    /// Whether a salvage has produced its output. No abort ends such a freeze.
+    pub is_final: bool,
+    /// Exceeds that of each earlier salvage that this one's nodes knew of.
+    pub generation: u64,
+    /// Random. It orders concurrent salvages.
+    pub salvage_id: u64,
+    /// Whether the nodes have resumed.
+    pub is_aborted: bool,
+}
+
+impl Freeze {
+    /// The state of a world whose successor runs.
+    pub const SUPERSEDED: Self = Self {
+        is_final: true,
+        generation: 0,
+        salvage_id: 0,
+        is_aborted: false,
+    };
+
+    /// Returns whether a node with this record is frozen.
+    pub fn is_active(self) -> bool {
+        self.is_final || !self.is_aborted
+    }
+
+    /// Returns the cause and the remedy, for operators and clients.
+    pub fn describe_state(self) -> &'static str {
+        match self.is_final {
+            true => {
+                "the world was salvaged, and stays frozen; restart the nodes with the `successor` setting of the salvage, and run `zinc-flux restore`"
+            }
+            false => {
+                "the world is frozen for a salvage; if that was interrupted, repeat `zinc-flux salvage`, or resume with `zinc-flux salvage --abort`"
+            }
+        }
+    }
 }

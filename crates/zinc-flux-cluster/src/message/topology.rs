@@ -136,6 +136,11 @@ impl Removals {
         self.heirs.retain(|entry| !regions.contains(entry.0));
     }
 
+    /// Iterates over the latest removed regions, each with the region that now has its contents.
+    pub fn iter_heirs(&self) -> impl Iterator<Item = (RegionId, RegionId)> {
+        self.heirs.iter().copied()
+    }
+
     pub fn find_heir(&self, region: RegionId) -> Option<RegionId> {
         self.heirs
             .iter()

@@ -88,6 +88,16 @@ pub struct WorldPlan {
 pub(crate) struct WorldInput {
     pub plan: Arc<WorldPlan>,
     pub topology: Option<Arc<WorldTopology>>,
+    pub access: Option<Arc<InheritedAccess>>,
+}
+
+/// What a salvaged world passes on to its successor besides its regions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedAccess {
+    /// The HTTP tokens.
+    pub tokens: Vec<TokenRecord>,
+    /// The draining and the removed members. An active one joins when it starts.
+    pub members: BTreeMap<NodeId, Member>,
 }
 
 /// What a node declares about itself.

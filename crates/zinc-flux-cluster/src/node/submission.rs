@@ -53,6 +53,14 @@ impl NodeCore {
             let error = ControlError::Unavailable(cause).into();
             return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
         }
+        let is_diagnosis = matches!(
+            request,
+            Request::Control(ControlRequest::GetView | ControlRequest::GetStatus)
+        );
+        if let Some(freeze) = self.get_freeze().filter(|_| !is_diagnosis) {
+            let error = ControlError::Unavailable(freeze.describe_state().to_owned()).into();
+            return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
+        }
         // A retransmission to the next leader must not execute the request again.
         let request = request.with_key(|| {
             let random_bits = self.context.random.u128(..);

@@ -421,6 +421,10 @@ impl Process {
 
 /// Moves one unit from interior cell 5 to interior cell 6, and sends ore on every lane.
 pub fn spread_ore(tick: &mut RegionTick) {
+    // A salvage restarts a region without a replica empty.
+    if tick.get_cell(ORE, 5) == 0 {
+        return;
+    }
     tick.apply_fluxes(
         ORE,
         &[Flux {

@@ -31,6 +31,7 @@ mod release;
 mod request_keys;
 mod restarts;
 mod retransmissions;
+mod salvage;
 mod slow_nodes;
 mod status;
 mod timers;

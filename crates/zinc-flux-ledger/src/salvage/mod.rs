@@ -41,8 +41,6 @@ pub struct SalvageInput {
     pub logs: BTreeMap<RegionId, RegionLog>,
     /// The regions that may have commits which their log lacks, including those without a log.
     pub damaged_regions: BTreeSet<RegionId>,
-    /// Whether the directory's fields below include all of its commits.
-    pub is_directory_complete: bool,
     /// The regions that the directory lists, each with its cell count and tick rate if those are known.
     pub listed_regions: BTreeMap<RegionId, Option<(u32, TickRate)>>,
     /// The regions whose removal the directory has completed.

@@ -36,7 +36,7 @@ impl Replication {
         payload: &[u8],
     ) -> Result<(), MessageError> {
         let message = postcard::from_bytes(payload)?;
-        if self.is_superseded {
+        if self.is_stopped() {
             return Ok(());
         }
         self.handle_peer_activity(now, peer);

@@ -105,6 +105,7 @@ pub struct Replication {
     snapshot_senders: Vec<GroupId>,
     periodic_checks: PeriodicChecks,
     is_superseded: bool,
+    is_frozen: bool,
     is_deleted: GroupFilter,
 }
 
@@ -149,6 +150,7 @@ impl Replication {
             snapshot_senders: Vec::new(),
             periodic_checks: PeriodicChecks::default(),
             is_superseded: false,
+            is_frozen: false,
             is_deleted: Box::new(|_, _| false),
         };
         for (key, stored) in recovered.groups {
@@ -231,6 +233,20 @@ impl Replication {
         for (node, message) in &waiters.messages {
             self.context.peers.push_message(*node, message);
         }
+    }
+
+    /// Stops or resumes every replica. A frozen one leads no group, takes no message and changes no log.
+    pub fn set_frozen(&mut self, is_frozen: bool) {
+        self.is_frozen = is_frozen;
+        if is_frozen {
+            let mut groups = Vec::from_iter(self.iter_groups());
+            groups.sort_unstable();
+            groups.into_iter().for_each(|group| self.step_down(group));
+        }
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_superseded || self.is_frozen
     }
 
     /// Threads read the clock before they take the node's lock, so `now` may step back slightly.

@@ -14,7 +14,7 @@ impl Replication {
     /// Runs due timers and turns all inputs since the last call into events, packets and writes.
     pub fn process(&mut self, now: Duration) {
         self.set_time(now);
-        if self.is_superseded {
+        if self.is_stopped() {
             return;
         }
         let context = &mut self.context;
@@ -64,7 +64,7 @@ impl Replication {
 
     /// Whether a call since the last `process` has left work for the next one.
     pub fn has_pending_work(&self) -> bool {
-        !self.is_superseded
+        !self.is_stopped()
             && (!self.groups.dirty_groups.is_empty()
                 || !self.flushed_groups.is_empty()
                 || !self.context.peers.changes.is_empty())
@@ -81,7 +81,8 @@ impl Replication {
             .chain(self.get_write_deadline(self.context.now))
             .chain(self.context.peers.get_next_timeout());
         (timeouts.chain([self.get_next_check_time()]).min())
-            .filter(|_| !self.is_superseded)
+            .filter(|_| !self.is_stopped())
+            .or(self.get_write_deadline(self.context.now))
             .unwrap_or(self.context.now + Duration::from_secs(1))
     }
 

@@ -22,8 +22,8 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout_at;
-use zinc_flux_api::Scope;
 use zinc_flux_api::limits::MAX_BODY_BYTES;
+use zinc_flux_api::{Scope, WORLD_HEADER};
 
 use super::connections::Connection;
 use super::limits::BodyReservation;
@@ -69,6 +69,7 @@ pub(super) async fn admit_request(
 ) -> ApiResult<Response> {
     let server = &policy.server;
     let (mut parts, body) = request.into_parts();
+    (server.world_header).check_request(server.node.get_config(), &parts.headers)?;
     let mut session = Session::authenticate_request(server.clone(), &parts).await?;
     if let Some(connection) = parts.extensions.get::<Connection>() {
         connection.exempt_from_eviction();
@@ -84,8 +85,13 @@ pub(super) async fn admit_request(
         session.renew_authentication()?;
         policy.check_access(&session, parts.uri.path())?;
     }
+    // A world whose creation is incomplete may be given up, so no client pins it.
+    let world_id = (session.view.is_running()).then(|| server.world_header.value.clone());
     parts.extensions.insert(session);
-    let response = next.run(Request::from_parts(parts, body.into())).await;
+    let mut response = next.run(Request::from_parts(parts, body.into())).await;
+    if let Some(world_id) = world_id {
+        response.headers_mut().insert(WORLD_HEADER, world_id);
+    }
     if response.body().size_hint().lower() < MIN_TRACKED_RESPONSE_BYTES {
         return Ok(response);
     }

@@ -18,6 +18,7 @@ mod server;
 mod session;
 mod stream;
 mod token_refresh;
+mod world_header;
 
 pub use limits::HttpLimits;
 pub(crate) use server::HttpServer;

@@ -17,6 +17,7 @@ use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
 use super::token_refresh::TokenRefresher;
+use super::world_header::WorldHeader;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
@@ -34,6 +35,7 @@ pub(super) struct ServerState {
     pub streams: Quota,
     pub metrics: HttpMetrics,
     pub bootstrap_token_hash: Option<[u8; 32]>,
+    pub world_header: WorldHeader,
     rate_limiter: RateLimiter,
     token_refresher: TokenRefresher,
     bulk_reads: Semaphore,
@@ -45,6 +47,7 @@ impl ServerState {
     pub fn new(node: NodeHandle, config: &HttpConfig) -> Self {
         let limits = config.limits;
         Self {
+            world_header: WorldHeader::new(node.get_config()),
             node,
             limits,
             request_bytes: RequestQuota::new(limits.max_buffered_bytes),
@@ -166,6 +169,10 @@ impl Session {
             return Err(create_unconfirmed_error());
         }
         Ok(())
+    }
+
+    pub fn has_bootstrap_token(&self) -> bool {
+        self.server.bootstrap_token_hash == Some(self.token_hash)
     }
 
     pub fn has_scope(&self, scope: Scope) -> bool {

@@ -85,7 +85,15 @@ pub fn add_node_with_credentials(
             select_token_setting(bootstrap_token, first_config, cluster_file.as_ref())?;
     }
     if let Some((peer, cluster_file)) = config.peer.as_mut().zip(cluster_file.as_ref()) {
-        replace_removed_seeds(&mut peer.seeds, cluster_file, &configs);
+        let successor_seeds = config
+            .successor
+            .as_mut()
+            .map(|successor| &mut successor.seeds);
+        replace_removed_seeds(
+            successor_seeds.unwrap_or(&mut peer.seeds),
+            cluster_file,
+            &configs,
+        );
     }
     let local_directory = annotate_error(directory, directory.canonicalize())?;
     if first_config.data_dir.parent() != Some(&local_directory) {

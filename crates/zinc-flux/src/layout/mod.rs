@@ -329,6 +329,9 @@ pub fn build_cluster_file(token: &str, configs: &[NodeConfig]) -> Result<Cluster
     Ok(ClusterFile {
         token: token.to_owned(),
         ca_certificate: (https_files.map(|tls| read_text_file(&tls.ca_file))).transpose()?,
+        world_id: (configs.iter())
+            .find_map(|config| config.successor.as_ref()?.world_ids.last())
+            .map(WorldId::to_string),
         nodes: nodes.collect(),
         recovery_terms: Default::default(),
     })

@@ -29,6 +29,8 @@ pub(super) enum ConnectionError {
         actual: RangeInclusive<u32>,
         supported: RangeInclusive<u32>,
     },
+    #[error("world {0} was salvaged and has a successor; restart its node with `successor` set")]
+    SalvagedWorld(WorldId),
     #[error("node_id {0} is not the expected peer of this connection")]
     UnexpectedNode(NodeId),
     #[error("another running process already uses node_id {0}")]

@@ -88,6 +88,9 @@ impl Transport {
             return Err(ConnectionError::IncompatibleVersions { actual, supported });
         }
         verify_node_name(connection.stream.get_peer_certificate()?, hello.node_id)?;
+        if self.ancestor_ids.contains(&hello.world_id) {
+            return Err(ConnectionError::SalvagedWorld(hello.world_id));
+        }
         if hello.world_id != local.world_id {
             return Err(ConnectionError::ForeignWorld {
                 actual: hello.world_id,

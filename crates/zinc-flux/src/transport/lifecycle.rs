@@ -262,6 +262,7 @@ impl Transport {
         connection.stream.push_control(&match error {
             ConnectionError::Refused(_) => return,
             ConnectionError::RemovedNode(_) => Control::Removal(self.access_version),
+            ConnectionError::SalvagedWorld(_) => Control::Succession,
             _ => Control::Refusal(error.to_string()),
         });
         // The connection closes whether or not the explanation is delivered.

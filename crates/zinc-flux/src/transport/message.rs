@@ -47,6 +47,8 @@ pub(super) enum Control {
     Retire,
     /// Refuses a removed node. It carries the sender's access version.
     Removal(LogId),
+    /// Refuses a node of a world that the sender's world succeeds.
+    Succession,
 }
 
 #[derive(Debug, PartialEq, Eq)]

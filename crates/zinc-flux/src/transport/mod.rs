@@ -55,6 +55,8 @@ pub(crate) enum TransportEvent {
     Disconnected(NodeId),
     /// A peer with this access version refused this node as removed.
     Removal(LogId),
+    /// A peer runs a successor of this node's world.
+    Succession,
 }
 
 pub(crate) struct Transport {
@@ -62,6 +64,8 @@ pub(crate) struct Transport {
     hello: Hello,
     /// The credentials of future connections.
     pub credentials: Credentials,
+    /// The worlds that this node's world succeeds. Their nodes are told so.
+    pub ancestor_ids: Vec<WorldId>,
     /// The nodes that are refused, and the access version of the view that listed them.
     removed_nodes: Vec<NodeId>,
     access_version: LogId,
@@ -118,6 +122,7 @@ impl Transport {
                 generation: 0,
             },
             credentials,
+            ancestor_ids: Vec::new(),
             removed_nodes: Vec::new(),
             access_version: LogId::default(),
             registry: registry.try_clone()?,
@@ -364,6 +369,14 @@ impl Transport {
                     self.events.push_back(TransportEvent::Removal(version));
                 }
                 let reason = ConnectionError::RemovedNode(self.hello.node_id).to_string();
+                return Err(ConnectionError::Refused(reason));
+            }
+            (_, Message::Control(Control::Succession)) => {
+                // Without an ID, the sender may be a removed node.
+                if connection.peer_id.is_some() {
+                    self.events.push_back(TransportEvent::Succession);
+                }
+                let reason = ConnectionError::SalvagedWorld(self.hello.world_id).to_string();
                 return Err(ConnectionError::Refused(reason));
             }
             (Phase::Handshaking, Message::Control(Control::Hello(hello))) => {

@@ -22,6 +22,7 @@ mod shard_attempts;
 mod shards;
 mod slow_nodes;
 mod state;
+mod succession;
 mod topology;
 
 use std::time::Duration;
@@ -106,12 +107,22 @@ impl Directory {
             }
             Some(leader) => {
                 let kind = ReadKind::from_request(&request);
+                let access = match &request {
+                    AnyControlRequest::Peer(PeerRequest::PlaceWorld(input)) => input.access.clone(),
+                    _ => None,
+                };
+                if let Some(access) = &access {
+                    self.state.propose_inherited_tokens(context, access);
+                }
                 let outcome = match request {
                     AnyControlRequest::Peer(PeerRequest::ListHolders(group)) => {
                         leader.list_holders(context.now.monotonic, &self.state, group)
                     }
                     request => leader.handle_request(context, &self.state, reply_to, request),
                 };
+                if let Some(access) = access.filter(|_| outcome.is_ok()) {
+                    self.state.propose_inherited_members(context, &access);
+                }
                 self.reads.send_outcome(context, reply_to, kind, outcome);
             }
             None => context.respond(reply_to, Err(RequestError::NotLeader)),

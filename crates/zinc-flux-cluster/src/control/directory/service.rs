@@ -623,6 +623,7 @@ impl DirectoryLeader {
         WorldInput {
             plan,
             topology: restored_topology,
+            ..
         }: &WorldInput,
     ) -> Result<DirectoryCommand, ControlError> {
         let nodes: Vec<NodeId> = view.members.keys().copied().collect();

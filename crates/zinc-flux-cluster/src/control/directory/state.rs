@@ -126,6 +126,10 @@ pub(super) enum DirectoryCommand {
     /// Holds quantities, each with its baseline and its duplicated units. Adds those units to each of
     /// the world's initial totals that still equals the baseline.
     RaiseInitialTotals(Vec<(QuantityId, u128, u128)>),
+    /// Sets the tokens of a salvaged world, unless the world's creation has begun.
+    InheritTokens(Vec<TokenRecord>),
+    /// Adds the draining and removed members of a salvaged world, once its creation has begun.
+    InheritMembers(std::collections::BTreeMap<NodeId, Member>),
 }
 
 impl DirectoryCommand {
@@ -218,6 +222,8 @@ impl DirectoryState {
                 self.request_keys.store_result(key, result)?
             }
             DirectoryCommand::ConfirmLeadership => {}
+            DirectoryCommand::InheritTokens(tokens) => self.inherit_tokens(version, tokens),
+            DirectoryCommand::InheritMembers(members) => self.inherit_members(version, members),
             DirectoryCommand::BeginTerm => self.view.mark_changed(PageKey::Header, version),
             DirectoryCommand::RegisterNode(node, descriptor) => {
                 self.check_registration(node)?;
@@ -384,14 +390,14 @@ impl DirectoryState {
         )))
     }
 
-    fn set_member(&mut self, version: LogId, node: NodeId, member: Member) {
+    pub(super) fn set_member(&mut self, version: LogId, node: NodeId, member: Member) {
         if self.view.members.get(&node) != Some(&member) {
             self.view.members.insert(node, member);
             self.view.mark_changed(PageKey::for_member(node), version);
         }
     }
 
-    fn set_member_state(
+    pub(super) fn set_member_state(
         &mut self,
         version: LogId,
         node: NodeId,

@@ -10,6 +10,7 @@ pub(super) mod map;
 pub(super) mod metrics;
 pub(super) mod offers;
 pub(super) mod reads;
+pub(super) mod salvage;
 pub(super) mod status;
 pub(super) mod tokens;
 pub(super) mod topology;

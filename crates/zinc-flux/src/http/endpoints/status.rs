@@ -2,8 +2,8 @@
 
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    ClusterStatus, DegradedLink, DuplicateAccount, GroupState, GroupStatus, NodeState, NodeStatus,
-    RegionList, RegionStatus, ShardStatus,
+    ClusterProblem, ClusterStatus, DegradedLink, DuplicateAccount, GroupState, GroupStatus,
+    NodeState, NodeStatus, RegionList, RegionStatus, Severity, ShardStatus,
 };
 use zinc_flux_cluster::control::{
     self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
@@ -65,6 +65,13 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .collect(),
     };
     encoded_status.problems = encoded_status.list_problems();
+    // The other problems of a frozen world follow from this one, and their remedies do not apply.
+    if let Some(freeze) = session.server.node.inspect_core(|core| core.get_freeze()) {
+        encoded_status.problems = vec![ClusterProblem::new(
+            Severity::Critical,
+            freeze.describe_state(),
+        )];
+    }
     Ok(encoded_status)
 }
 

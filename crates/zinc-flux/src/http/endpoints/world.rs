@@ -6,7 +6,10 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
-use zinc_flux_api::{CreationProgress, Quantity, QuantityProgress, RestorePlan, World, WorldPlan};
+use zinc_flux_api::{
+    CreationProgress, InheritedAccess, NodeState, Quantity, QuantityProgress, RestorePlan, World,
+    WorldPlan,
+};
 use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSummary};
 use zinc_flux_ledger::world::WorldDefinition;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
@@ -82,10 +85,42 @@ pub async fn begin_world(
     responses((status = OK, body = CreationProgress)))]
 pub async fn begin_restore(
     Extension(session): Extension<Session>,
-    JsonBody(RestorePlan { plan, topology }): JsonBody<RestorePlan>,
+    JsonBody(restore): JsonBody<RestorePlan>,
 ) -> JsonResult<CreationProgress> {
-    let request = ControlRequest::BeginRestore(decode_plan(plan), topology.into());
+    let (plan, topology) = (decode_plan(restore.plan), restore.topology.into());
+    let request = match restore.access {
+        Some(access) => {
+            ControlRequest::BeginSuccessor(plan, topology, decode_access(access).into())
+        }
+        None => ControlRequest::BeginRestore(plan, topology),
+    };
     encode_progress(session.call_control(request).await?)
+}
+
+fn decode_access(access: InheritedAccess) -> control::salvage::InheritedAccess {
+    let tokens = access.tokens.into_iter().map(|token| control::TokenRecord {
+        name: token.name,
+        secret_hash: token.secret_hash,
+        scopes: token.scopes,
+    });
+    let members = access.nodes.into_iter().map(|node| {
+        let descriptor = control::NodeDescriptor {
+            peer_address: node.peer_address,
+            http_url: node.http_url,
+            machine: node.machine,
+            rack: node.rack,
+        };
+        let state = match node.state {
+            NodeState::Active => control::MemberState::Active,
+            NodeState::Draining => control::MemberState::Draining,
+            NodeState::Removed => control::MemberState::Removed,
+        };
+        (NodeId(node.id), control::Member { descriptor, state })
+    });
+    control::salvage::InheritedAccess {
+        tokens: tokens.collect(),
+        members: members.collect(),
+    }
 }
 
 fn decode_plan(plan: WorldPlan) -> Arc<control::WorldPlan> {

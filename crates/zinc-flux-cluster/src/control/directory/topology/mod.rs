@@ -6,6 +6,7 @@
 mod coordinator;
 mod inheritance;
 mod node_check;
+mod pending_additions;
 mod phases;
 mod recovery;
 mod removal_check;

@@ -1,0 +1,95 @@
+//! What the directory gives to a salvage, and takes from it in the restored world.
+//!
+//! Invariant: the inherited tokens precede the world's creation in the log, so no node refuses one as
+//! unknown. The inherited members follow it, so no region is placed on a removed node.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use zinc_flux_replication::{LogId, NodeId};
+
+use super::leader::propose_command;
+use super::state::DirectoryCommand;
+use super::{Directory, DirectoryState};
+use crate::context::Context;
+use crate::control::salvage::DirectorySummary;
+use crate::message::view_pages::PageKey;
+use crate::message::{InheritedAccess, Member, MemberState, TokenRecord};
+
+impl Directory {
+    /// Summarizes the state after the uncommitted `entries`, with which the log ends at `last_log_id`.
+    pub fn build_summary<'a>(
+        &self,
+        entries: impl Iterator<Item = (u64, &'a Bytes)>,
+        last_log_id: LogId,
+    ) -> postcard::Result<DirectorySummary> {
+        let mut state = DirectoryState::decode_snapshot(&self.state.encode_snapshot())?;
+        for (index, data) in entries {
+            let log_id = LogId {
+                index,
+                ..last_log_id
+            };
+            // A refused command changes nothing.
+            _ = state.apply_command(log_id, postcard::from_bytes(data)?);
+        }
+        let changes = state.changes.iter_pending_changes();
+        Ok(DirectorySummary {
+            definition: state.build_definition().ok(),
+            topology: (*state.changes.topology).clone(),
+            initial_totals: state.find_initial_totals(),
+            pending_changes: (changes.map(|(version, change)| (version, change.to_string())))
+                .collect(),
+            additions: state.changes.list_pending_additions(&state.view),
+            ..DirectorySummary::from_view(&state.view)
+        })
+    }
+}
+
+impl DirectoryState {
+    /// Call it on the leader before it plans the world's creation.
+    pub(super) fn propose_inherited_tokens(&self, context: &mut Context, access: &InheritedAccess) {
+        if self.plan.is_none() && self.view.tokens != access.tokens {
+            propose_command(
+                context,
+                &DirectoryCommand::InheritTokens(access.tokens.clone()),
+            );
+        }
+    }
+
+    /// Call it on the leader after it has proposed the world's creation.
+    pub(super) fn propose_inherited_members(
+        &self,
+        context: &mut Context,
+        access: &InheritedAccess,
+    ) {
+        if !self.view.is_running() && !access.members.is_empty() {
+            propose_command(
+                context,
+                &DirectoryCommand::InheritMembers(access.members.clone()),
+            );
+        }
+    }
+
+    pub(super) fn inherit_tokens(&mut self, version: LogId, tokens: Vec<TokenRecord>) {
+        if self.plan.is_none() {
+            self.view.tokens = tokens;
+            self.view.mark_changed(PageKey::Tokens, version);
+        }
+    }
+
+    pub(super) fn inherit_members(&mut self, version: LogId, members: BTreeMap<NodeId, Member>) {
+        if self.plan.is_none() {
+            return;
+        }
+        for (node, member) in members {
+            match self.view.members.get(&node).map(|joined| joined.state) {
+                None => self.set_member(version, node, member),
+                // It may already hold replicas. A refusal leaves it active, because the world needs it.
+                Some(MemberState::Active) => {
+                    _ = self.set_member_state(version, node, MemberState::Draining)
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What a salvage asks of a node. The encoding belongs to one release, like the peer protocol.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::salvage::{PendingAddition, RegionLog};
+use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
+use zinc_flux_ledger::{RegionId, WorldId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
+
+use super::Freeze;
+use crate::message::{ClusterView, Member, NodeDescriptor, TokenRecord, WorldSummary};
+
+/// A request to one node. Each is idempotent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SalvageRequest(pub(super) RequestKind);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum RequestKind {
+    /// Merges the freeze, if there is one. Returns `Survey`.
+    Survey(Option<Freeze>),
+    /// Returns `Directory`, from the node's cached view.
+    ReadView,
+    /// Returns `Directory` or `Region`, from the whole log of the node's replica.
+    ReadLog(GroupId),
+}
+
+/// The answer to a [`SalvageRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SalvageResponse(pub(super) ResponseKind);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum ResponseKind {
+    Survey(Box<NodeSurvey>),
+    Directory(Box<DirectorySummary>),
+    Region(RegionLog),
+    Refusal(String),
+}
+
+impl SalvageRequest {
+    /// Returns the bytes for [`decode`](Self::decode).
+    pub fn encode(&self) -> bytes::Bytes {
+        encode_value(self)
+    }
+
+    /// Parses the result of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+
+    /// Returns whether the response may be as large as a region.
+    pub fn is_bulk_read(&self) -> bool {
+        !matches!(self.0, RequestKind::Survey(_))
+    }
+}
+
+impl SalvageResponse {
+    /// Returns the bytes for [`decode`](Self::decode).
+    pub fn encode(&self) -> bytes::Bytes {
+        encode_value(self)
+    }
+
+    /// Parses the result of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+
+    /// Adds the IDs of the worlds that the node's world succeeds, oldest first. Only its driver knows them.
+    pub fn set_ancestor_ids(&mut self, ancestor_ids: &[WorldId]) {
+        if let ResponseKind::Survey(survey) = &mut self.0 {
+            survey.ancestor_ids = ancestor_ids.to_vec();
+        }
+    }
+}
+
+/// What one node holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct NodeSurvey {
+    pub world_id: WorldId,
+    pub ancestor_ids: Vec<WorldId>,
+    pub node_id: NodeId,
+    pub descriptor: NodeDescriptor,
+    pub seeds: BTreeMap<NodeId, String>,
+    pub freeze: Option<Freeze>,
+    /// Whether `freeze` would survive a restart.
+    pub is_synced: bool,
+    /// The version of the cached view, if that has a world.
+    pub view_version: Option<LogId>,
+    /// Those of the directory and of the regions. A restore rebuilds the account registry.
+    pub replicas: BTreeMap<GroupId, ReplicaSurvey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ReplicaSurvey {
+    pub replica_id: ReplicaId,
+    pub last_log_id: LogId,
+    pub applied_index: u64,
+    /// Whether the replica has confirmed since its start that its disk is not an old copy.
+    pub has_rejoined: bool,
+    pub quorums: Quorums,
+    pub voters: Vec<(NodeId, ReplicaId)>,
+    pub halted_peers: Vec<RegionId>,
+}
+
+/// What a salvage needs of the directory. A cached view lacks the fields from `definition` on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::control) struct DirectorySummary {
+    pub version: LogId,
+    pub world: Option<WorldSummary>,
+    pub members: BTreeMap<NodeId, Member>,
+    pub tokens: Vec<TokenRecord>,
+    pub regions: Vec<RegionId>,
+    pub removed_regions: RegionSet,
+    pub heirs: BTreeMap<RegionId, RegionId>,
+    pub definition: Option<WorldDefinition>,
+    pub topology: WorldTopology,
+    pub initial_totals: Option<Vec<u128>>,
+    /// The version and the description of each incomplete topology change.
+    pub pending_changes: Vec<(u64, String)>,
+    pub additions: Vec<PendingAddition>,
+}
+
+impl DirectorySummary {
+    pub fn from_view(view: &ClusterView) -> Self {
+        Self {
+            version: view.version,
+            world: view.world.clone(),
+            members: view.members.clone(),
+            tokens: view.tokens.clone(),
+            regions: view.iter_regions().map(|(region, _)| region).collect(),
+            removed_regions: view.removals.regions.clone(),
+            heirs: view.removals.iter_heirs().collect(),
+            definition: None,
+            topology: WorldTopology::default(),
+            initial_totals: None,
+            pending_changes: Vec::new(),
+            additions: Vec::new(),
+        }
+    }
+
+    /// Takes the fields of `view`, which is more recent than the directory's surviving log.
+    pub fn update_from_view(self, view: Self) -> Self {
+        Self {
+            definition: self.definition,
+            topology: self.topology,
+            initial_totals: self.initial_totals,
+            pending_changes: self.pending_changes,
+            additions: self.additions,
+            ..view
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A node's side of a salvage.
+//!
+//! Invariant: it answers from the node's own memory and disk, so it needs no quorum and no peer.
+
+use zinc_flux_ledger::salvage::RegionLog;
+use zinc_flux_ledger::{LazySnapshot, RegionId};
+use zinc_flux_replication::{GroupId, RejoinStatus};
+
+use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
+use super::{DirectorySummary, Freeze, SalvageRequest, SalvageResponse};
+use crate::message::{NodeDescriptor, ShardId};
+use crate::{NodeCore, Now};
+
+impl NodeCore {
+    /// Executes `request`; call [`process`](Self::process) next. The result builds the response, which
+    /// takes time in proportion to a region's cells and does not need the node.
+    pub fn handle_salvage_request(
+        &mut self,
+        now: Now,
+        request: SalvageRequest,
+    ) -> impl FnOnce() -> SalvageResponse + Send + use<> {
+        let mut snapshot: Option<LazySnapshot> = None;
+        let mut response = match request.0 {
+            RequestKind::Survey(freeze) => {
+                if let Some(freeze) = freeze {
+                    self.merge_freeze(now, freeze);
+                }
+                // The replicas' states must include every delivered entry.
+                self.process(now);
+                ResponseKind::Survey(self.build_survey().into())
+            }
+            RequestKind::ReadView => {
+                ResponseKind::Directory(DirectorySummary::from_view(self.get_cluster_view()).into())
+            }
+            RequestKind::ReadLog(group) => {
+                self.process(now);
+                self.read_log(group, &mut snapshot)
+                    .unwrap_or_else(ResponseKind::Refusal)
+            }
+        };
+        move || {
+            if let (ResponseKind::Region(log), Some(snapshot)) = (&mut response, snapshot) {
+                log.snapshot = snapshot.encode().clone();
+            }
+            SalvageResponse(response)
+        }
+    }
+
+    /// Stores `freeze`, unless the node has a greater one.
+    pub fn merge_freeze(&mut self, now: Now, freeze: Freeze) {
+        self.context.set_time(now);
+        (self.control.freeze).merge_record(&mut self.context, freeze);
+    }
+
+    /// Returns the record of the salvage that has stopped this node, if one has.
+    pub fn get_freeze(&self) -> Option<Freeze> {
+        self.control.freeze.get_active()
+    }
+
+    fn read_log(
+        &self,
+        group: GroupId,
+        snapshot: &mut Option<LazySnapshot>,
+    ) -> Result<ResponseKind, String> {
+        let replication = &self.context.replication;
+        let describe_absence = || format!("the node has no replica of group {group}");
+        let status = (replication.get_group_status(group)).ok_or_else(describe_absence)?;
+        if group == GroupId::DIRECTORY {
+            let entries = replication.iter_undelivered_entries(group);
+            let summary = (self.control.directory).build_summary(entries, status.last_log_id);
+            let summary = summary.map_err(|error| format!("the directory's log: {error}"))?;
+            return Ok(ResponseKind::Directory(summary.into()));
+        }
+        let state = (self.get_region_state(RegionId(group.0))).ok_or_else(describe_absence)?;
+        *snapshot = Some(state.capture_snapshot());
+        let entries = replication.iter_undelivered_entries(group);
+        Ok(ResponseKind::Region(RegionLog {
+            snapshot: Default::default(),
+            records: entries.map(|(index, data)| (index, data.clone())).collect(),
+        }))
+    }
+
+    fn build_survey(&self) -> NodeSurvey {
+        let (config, replication) = (&self.context.config, &self.context.replication);
+        let groups = (replication.iter_groups()).filter(|&id| ShardId::from_group(id).is_none());
+        let replicas = groups.filter_map(|group| {
+            let status = replication.get_group_status(group)?;
+            let state = self.regions.get_state(RegionId(group.0));
+            let survey = ReplicaSurvey {
+                replica_id: status.replica,
+                last_log_id: status.last_log_id,
+                applied_index: status.applied_index,
+                // A one-node world has no other disk to compare with.
+                has_rejoined: status.rejoin == RejoinStatus::Finished
+                    || config.seed_peers.is_empty(),
+                quorums: status.quorums,
+                voters: status.voter_replicas,
+                halted_peers: Vec::from_iter(
+                    state
+                        .into_iter()
+                        .flat_map(|state| state.list_halted_peers()),
+                ),
+            };
+            Some((group, survey))
+        });
+        let view = self.get_cluster_view();
+        NodeSurvey {
+            world_id: config.world_id,
+            ancestor_ids: Vec::new(),
+            node_id: config.node_id,
+            descriptor: NodeDescriptor {
+                peer_address: config.peer_address.clone(),
+                http_url: config.http_url.clone(),
+                machine: config.machine.clone(),
+                rack: config.rack.clone(),
+            },
+            seeds: config.seed_peers.clone(),
+            freeze: self.control.freeze.get_record(),
+            is_synced: replication.is_synced(),
+            view_version: view.world.as_ref().map(|_| view.version),
+            replicas: replicas.collect(),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Chooses each group's log, and decides whether it may lack a commit.
+//!
+//! Invariant: a group has no risk only if every quorum of its voters includes a replica that was read,
+//! even if any one replica that has not rejoined has an old disk. It is a pure function of the surveys.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, LogId, NodeId};
+
+use super::message::{NodeSurvey, ReplicaSurvey};
+use super::{DirectorySummary, SalvageError};
+use crate::control::protocol::{describe_group, format_nodes};
+
+/// A group whose surviving logs may lack a commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupRisk {
+    /// The directory, or a region.
+    pub group: GroupId,
+    /// Why.
+    pub cause: RiskCause,
+}
+
+/// The kinds of [`GroupRisk`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RiskCause {
+    /// No node that was read has a replica.
+    NoReplica,
+    /// The voters on these nodes are a quorum, and were not read or have lost their replica.
+    MissingQuorum(Vec<NodeId>),
+    /// The replica on the first node has not confirmed since its start that its disk is current. With
+    /// the missing voters on the others, it is a quorum.
+    UnconfirmedDisk(NodeId, Vec<NodeId>),
+    /// The replica on this node or its cached view has commits that the log with the highest term lacks.
+    DivergentLog(NodeId),
+    /// The region's link with this one is halted, so one of the two has lost commits.
+    HaltedLink(RegionId),
+}
+
+impl fmt::Display for RiskCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&match self {
+            Self::NoReplica => "no replica was read".to_owned(),
+            Self::MissingQuorum(nodes) => {
+                format!("the missing voters on nodes {} are a quorum", format_nodes(nodes))
+            }
+            Self::UnconfirmedDisk(node, nodes) => format!(
+                "node {node} has restarted, and cannot rule out an old disk without the voters on nodes {}",
+                format_nodes(nodes)
+            ),
+            Self::DivergentLog(node) => format!("node {node} knows of commits that the most recent log lacks"),
+            Self::HaltedLink(peer) => format!("its link with region {peer} is halted"),
+        })
+    }
+}
+
+impl fmt::Display for GroupRisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", describe_group(self.group), self.cause)
+    }
+}
+
+/// The log that a salvage takes for one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct ChosenLog {
+    pub node: NodeId,
+    pub last_log_id: LogId,
+    /// Why it may lack a commit, apart from a halted link.
+    pub risk: Option<RiskCause>,
+    pub halted_peers: Vec<RegionId>,
+}
+
+pub(super) type ChosenLogs = BTreeMap<GroupId, ChosenLog>;
+
+pub(super) fn choose_logs(
+    surveys: &BTreeMap<NodeId, NodeSurvey>,
+) -> Result<ChosenLogs, SalvageError> {
+    let mut groups = BTreeMap::<GroupId, Vec<(NodeId, &ReplicaSurvey)>>::new();
+    for (&node, survey) in surveys {
+        for (&group, replica) in &survey.replicas {
+            groups.entry(group).or_default().push((node, replica));
+        }
+    }
+    let logs = groups.into_iter();
+    logs.map(|(group, replicas)| Ok((group, choose_log(group, &replicas)?)))
+        .collect()
+}
+
+fn choose_log(
+    group: GroupId,
+    replicas: &[(NodeId, &ReplicaSurvey)],
+) -> Result<ChosenLog, SalvageError> {
+    let get_rank =
+        |(_, replica): &&(_, &ReplicaSurvey)| (replica.last_log_id, replica.applied_index);
+    let &(node, best) = (replicas.iter().max_by_key(get_rank)).expect("a group has a replica");
+    // Format 3 could restart a group twice, with equal terms. The two histories share no voter.
+    let is_rival = |other: &ReplicaSurvey| {
+        other.last_log_id.term == best.last_log_id.term
+            && other
+                .voters
+                .iter()
+                .all(|voter| !best.voters.contains(voter))
+            && other.last_log_id.index >= best.applied_index
+    };
+    if let Some(&(other_node, _)) = replicas.iter().find(|(_, other)| is_rival(other)) {
+        return Err(SalvageError::AmbiguousLogs {
+            group: describe_group(group),
+            nodes: [node, other_node],
+            term: best.last_log_id.term,
+        });
+    }
+    Ok(ChosenLog {
+        node,
+        last_log_id: best.last_log_id,
+        risk: find_risk(best, replicas),
+        halted_peers: best.halted_peers.clone(),
+    })
+}
+
+fn find_risk(best: &ReplicaSurvey, replicas: &[(NodeId, &ReplicaSurvey)]) -> Option<RiskCause> {
+    let is_ahead = |replica: &ReplicaSurvey| replica.applied_index > best.last_log_id.index;
+    if let Some(&(node, _)) = replicas.iter().find(|(_, replica)| is_ahead(replica)) {
+        return Some(RiskCause::DivergentLog(node));
+    }
+    let find_replica = |&(node, id): &(NodeId, _)| {
+        (replicas.iter()).find(|(other, replica)| (*other, replica.replica_id) == (node, id))
+    };
+    let missing_voters = (best.voters.iter()).filter(|voter| find_replica(voter).is_none());
+    let missing_nodes = BTreeSet::from_iter(missing_voters.map(|&(node, _)| node));
+    let missing_nodes = Vec::from_iter(missing_nodes);
+    if best.quorums.can_commit_on(&missing_nodes) {
+        return Some(RiskCause::MissingQuorum(missing_nodes));
+    }
+    let mut read_voters = best.voters.iter().filter_map(find_replica);
+    let &(node, _) = read_voters.find(|&&(node, replica)| {
+        !replica.has_rejoined
+            && (best.quorums).can_commit_on(&[&missing_nodes[..], &[node]].concat())
+    })?;
+    Some(RiskCause::UnconfirmedDisk(node, missing_nodes))
+}
+
+/// Returns whether the directory's chosen log has all of its commits.
+fn is_directory_complete(logs: &ChosenLogs) -> bool {
+    (logs.get(&GroupId::DIRECTORY)).is_some_and(|log| log.risk.is_none())
+}
+
+/// Lists the risks of the directory, and of each region that may belong to the world.
+pub(super) fn list_risks(logs: &ChosenLogs, directory: &DirectorySummary) -> Vec<GroupRisk> {
+    let mut groups = BTreeSet::from_iter(directory.regions.iter().map(|id| GroupId(id.0)));
+    groups.insert(GroupId::DIRECTORY);
+    if !is_directory_complete(logs) {
+        let is_removed = |group: &GroupId| directory.removed_regions.contains(RegionId(group.0));
+        groups.extend(logs.keys().filter(|group| !is_removed(group)));
+    }
+    let risks = groups.into_iter().filter_map(|group| {
+        let Some(log) = logs.get(&group) else {
+            let cause = RiskCause::NoReplica;
+            return Some(GroupRisk { group, cause });
+        };
+        let halt = log.halted_peers.first().copied().map(RiskCause::HaltedLink);
+        let cause = log.risk.clone().or(halt)?;
+        Some(GroupRisk { group, cause })
+    });
+    risks.collect()
+}
