@@ -26,8 +26,4 @@ pub(crate) trait LocalRegions {
     fn get_epoch(&self, region: RegionId) -> u64;
     /// Returns how late the node's ticks, timers and syncs are.
     fn get_delays(&self, now: Duration) -> NodeDelays;
-    /// Returns the tail of the time from a fast tick's due time to its commit.
-    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
-        Some(self.get_delays(now).tick?.sustained)
-    }
 }

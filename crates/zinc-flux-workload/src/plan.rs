@@ -9,6 +9,7 @@ use zinc_flux_ledger::world::{CellLayout, GridLayout, Topology, WorldDefinition}
 use zinc_flux_ledger::{
     QuantityDefinition, QuantityId, RegionContents, RegionDefinition, RegionId,
 };
+use zinc_flux_replication::NodeId;
 
 use crate::file::{
     Fault, FaultKind, FaultTarget, FramePhase, InitialPlacement, QuantityGroup, Workload,
@@ -136,7 +137,18 @@ impl Plan {
             .fold(self.get_load_end(), Ord::max)
     }
 
-    /// Returns the index of the first leader of `region`.
+    /// Returns the `initial_leaders` of the world's creation. With blocks it is empty, so the
+    /// directory chooses, as it does for `zinc-flux init`.
+    pub fn list_requested_leaders(&self) -> Vec<NodeId> {
+        match self.workload.deployment.initial_placement {
+            InitialPlacement::RowMajorBlocks => Vec::new(),
+            InitialPlacement::RoundRobin => (self.list_regions())
+                .map(|region| NodeId(self.get_initial_leader(region)))
+                .collect(),
+        }
+    }
+
+    /// Returns the index of the first leader of `region`, unless the directory packs the world.
     pub fn get_initial_leader(&self, region: RegionId) -> u32 {
         let node_count = self.workload.deployment.node_count;
         match self.workload.deployment.initial_placement {

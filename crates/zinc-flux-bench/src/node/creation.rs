@@ -23,19 +23,20 @@ pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()
         execute(ControlRequest::BeginWorld(Arc::new(WorldPlan {
             definition: plan.world.clone(),
             node_count,
-            initial_leaders: plan
-                .list_regions()
-                .map(|region| NodeId(plan.get_initial_leader(region)))
-                .collect(),
+            initial_leaders: plan.list_requested_leaders(),
             input_checksum: plan.workload.run.seed,
         })))?;
     }
     let mut missing_regions: Vec<RegionId> = plan.list_regions().collect();
+    while node.get_cluster_view().regions.is_empty() {
+        wait_during_creation(node, poll_interval)?;
+    }
     loop {
-        for &region in missing_regions
-            .iter()
-            .filter(|&&region| plan.get_initial_leader(region) == node_index)
-        {
+        let view = node.get_cluster_view();
+        let is_local = |region: &&RegionId| {
+            (view.regions.get(region)).is_some_and(|region| region.nodes[0] == NodeId(node_index))
+        };
+        for &region in missing_regions.iter().filter(is_local) {
             let state = RegionState::new(
                 &plan.build_region_definition(region),
                 plan.build_region_contents(region),
@@ -71,10 +72,15 @@ fn execute_with_retries(
             Err(error) if error.is_transient() => {}
             Err(error) => return Err(error.into()),
         }
-        anyhow::ensure!(
-            !node.wait_until_stopped(retry_interval),
-            "the node stopped during creation: {:?}",
-            node.get_failure()
-        );
+        wait_during_creation(node, retry_interval)?;
     }
+}
+
+fn wait_during_creation(node: &NodeHandle, duration: Duration) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !node.wait_until_stopped(duration),
+        "the node stopped during creation: {:?}",
+        node.get_failure()
+    );
+    Ok(())
 }

@@ -319,8 +319,10 @@ impl Agent {
             certificate_expiry: self
                 .config_status
                 .compute_certificate_expiry(context.now.unix),
-            tick_latency: (regions.get_tick_latency(context.now.monotonic))
-                .filter(|_| context.config.tuning.avoid_slow_nodes),
+            delays: match context.config.tuning.avoid_slow_nodes {
+                true => regions.get_delays(context.now.monotonic),
+                false => Default::default(),
+            },
             ..NodeReport::default()
         };
         let mut groups = self.cache.assigned_groups.clone();

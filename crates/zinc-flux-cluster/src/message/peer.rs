@@ -15,6 +15,7 @@ use super::status::CertificateExpiry;
 use super::topology::StagedRegion;
 use super::view::{NodeDescriptor, ReplicaNodes, WorldInput};
 use super::view_pages::ViewUpdate;
+use crate::delay_meter::NodeDelays;
 
 /// A request from one node to another. Each variant names its response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,8 +147,7 @@ pub struct NodeReport {
     /// The led groups that are changing from two voters. They name no demoted node, but need both.
     pub(crate) promoting_groups: Vec<GroupId>,
     pub(crate) led_groups: Vec<GroupReport>,
-    /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
-    pub(crate) tick_latency: Option<Duration>,
+    pub(crate) delays: NodeDelays,
 }
 
 /// What a replica without a leader knows of its region. It may be outdated.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, WorldPlan};
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::NodeId;
 use zinc_flux_workload::Plan;
 
 use crate::simulation::Simulation;
@@ -21,10 +20,7 @@ pub(crate) async fn create_world(simulation: &Simulation) -> Result<(), String> 
     let begin_request = ControlRequest::BeginWorld(Arc::new(WorldPlan {
         definition: plan.world.clone(),
         node_count: plan.workload.deployment.node_count,
-        initial_leaders: plan
-            .list_regions()
-            .map(|region| NodeId(plan.get_initial_leader(region)))
-            .collect(),
+        initial_leaders: plan.list_requested_leaders(),
         input_checksum: plan.workload.run.seed,
     }));
     let mut resend_time = None;

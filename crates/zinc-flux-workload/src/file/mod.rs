@@ -151,7 +151,7 @@ impl Deployment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum InitialPlacement {
-    /// Each node leads a block of consecutive regions.
+    /// The directory chooses: each node leads a block of consecutive regions, unless it packs them.
     RowMajorBlocks,
     /// Region `r` is led by node `r % node_count`.
     RoundRobin,

@@ -165,7 +165,7 @@ impl SlowNodes {
 /// Returns the tick latency of `node` without the physics of one frame, which would move with the
 /// regions and which the tick load covers.
 fn compute_delay(observations: &Observations, node: NodeId) -> Option<Duration> {
-    let latency = observations.get_live_report(node)?.tick_latency?;
+    let latency = observations.get_live_report(node)?.delays.tick?.sustained;
     let statuses = (observations.get_led_groups(node).iter())
         .filter_map(|&group| observations.get_region_status(group));
     let costs = statuses
