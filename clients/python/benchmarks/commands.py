@@ -12,6 +12,7 @@ from concurrent.futures import Future
 import zinc_flux as zf
 
 CONCURRENCY = 4000
+BATCH_LENGTH = 50_000
 
 
 def build_operations() -> list[zf.Operation]:
@@ -44,10 +45,16 @@ def run_tasks(client: zf.Client, command_count: int) -> None:
     asyncio.run(run_players())
 
 
+def run_batches(client: zf.Client, command_count: int) -> None:
+    for _ in range(command_count // BATCH_LENGTH):
+        client.execute_commands([zf.Command(0, build_operations()) for _ in range(BATCH_LENGTH)])
+
+
 def main() -> None:
     with zf.Client.from_cluster_file(sys.argv[1]) as client:
         run_sequentially(client, 10)
-        for run, count in [(run_sequentially, 1000), (run_futures, 400_000), (run_tasks, 400_000)]:
+        concurrent_runs = [(run, 400_000) for run in (run_futures, run_tasks, run_batches)]
+        for run, count in [(run_sequentially, 1000), *concurrent_runs]:
             expected_balance = client.get_account(0, 42).balances["ore"] + count
             start_time, start_cpu_time = time.monotonic(), time.process_time()
             run(client, count)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+import struct
 import sys
 import threading
 import time
@@ -19,6 +20,7 @@ import pytest
 
 import zinc_flux as zf
 from zinc_flux._connection import _compute_flush_delay_s
+from zinc_flux._encoding import convert_to_json
 from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 
 OPERATIONS = [zf.RequireAccount(42)]
@@ -36,6 +38,13 @@ def create_result(status: int) -> dict[str, object]:
     return {"problem": {"status": status, "code": code, "detail": "test"}}
 
 
+def encode_reply(index: int, status: int) -> bytes:
+    header = struct.pack("<BIQI", status != 200, 1, index, 1)
+    if status == 200:
+        return header + struct.pack("<QI", 1, 0)
+    return header + json.dumps(create_result(status)["problem"]).encode()
+
+
 @contextlib.contextmanager
 def start_mock_node(
     get_status: Callable[[str], int | None], *, has_stream: bool = True, refusal_status: int = 404
@@ -48,17 +57,19 @@ def start_mock_node(
             self.send_response(101 if is_upgrade else refusal_status)
             self.end_headers()
             index = unanswered_get_count = 0
-            while is_upgrade and (line := self.rfile.readline()):
+            while is_upgrade and (header := self.rfile.read(4)):
+                body = self.rfile.read(int.from_bytes(header, "little"))
                 if unanswered_get_count >= 256:
                     continue
-                reply = {}
-                if line.strip():
-                    if status := get_status(json.loads(line)["key"]):
-                        reply = create_result(status) | {"indexes": [index]}
+                reply = b""
+                if body:
+                    command = convert_to_json(header + body)
+                    if status := get_status(command["key"]):
+                        reply = encode_reply(index, status)
                     else:
-                        unanswered_get_count += line.count(b'"get"')
+                        unanswered_get_count += json.dumps(command).count('"get"')
                     index += 1
-                self.wfile.write(json.dumps(reply).encode() + b"\n")
+                self.wfile.write(struct.pack("<I", len(reply)) + reply)
 
         def do_POST(self) -> None:
             commands = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["commands"]
@@ -206,6 +217,7 @@ def test_commands_use_batches_if_a_proxy_forbids_the_upgrade() -> None:
         ({"region": [0]}, "region is [0]"),
         ({"key": "sword"}, "key is 'sword'"),
         ({"operations": [zf.Put("name", "text")]}, "cannot be encoded"),  # type: ignore[arg-type]
+        ({"operations": [zf.Carry(-1, 0)]}, "Carry.account is -1"),
         ({"operations": [7]}, "cannot be encoded"),
     ],
 )

@@ -14,9 +14,10 @@ from typing import Generic, Protocol, TypeVar
 
 import httpcore
 import httpx
-from pydantic import BaseModel, ValidationError
+from pydantic import ValidationError
+from pydantic_core import to_json
 
-from ._encoding import MAX_COMMAND_BYTES
+from ._encoding import MAX_COMMAND_BYTES, PING, LeaderHint, convert_to_json, take_replies
 from ._transport import ATTEMPT_ERRORS, build_error, parse_response
 from .models import BatchResponse, BatchSuccess, CommandResult, Problem
 
@@ -39,7 +40,7 @@ _INITIAL_FLUSH_DELAY_S = 0.5
 _EXPIRY_INTERVAL_S = 0.1
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
-_UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
+_UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-binary-commands"}
 # Any other answer to the upgrade means that something on the path does not support it.
 _UPGRADE_ERROR_STATUSES = frozenset({401, 403, 408, 429, 500, 502, 503, 504})
 _CONNECTION_ERRORS = (
@@ -50,23 +51,9 @@ _CONNECTION_ERRORS = (
 )
 
 
-class LeaderHint(BaseModel):
-    """Where the commands of `region` need no forwarding."""
-
-    region: int
-    url: str
-
-
-class _StreamReply(BaseModel):
-    indexes: tuple[int, ...] = ()
-    applied: CommandResult | None = None
-    problem: Problem | None = None
-    leader: LeaderHint | None = None
-
-
 class _EncodedCommand(Protocol):
     region: int
-    line: bytes
+    message: bytes
     get_count: int
     send_time: float
     retry_deadline: float
@@ -94,19 +81,23 @@ class _CommandTable(Generic[Item]):
     """The commands of one connection, from its opening to its closure."""
 
     def __init__(self) -> None:
-        # `None` is a ping, which the node answers at once.
-        self._unsent: list[Item | None] = []
+        self._unsent: list[Item] = []
+        self._has_ping = False
         self._has_unsent = asyncio.Event()
         self._unanswered: dict[int, Item] = {}
-        self._indexes = itertools.count()
+        self._next_index = 0
         self.get_count = 0
 
     def is_empty(self) -> bool:
-        return not (self._unanswered or self._unsent)
+        return not (self._unanswered or self._unsent or self._has_ping)
 
-    def push_unsent(self, command: Item | None) -> None:
-        self.get_count += command.get_count if command else 0
-        self._unsent.append(command)
+    def push_commands(self, commands: list[Item], get_count: int) -> None:
+        self.get_count += get_count
+        self._unsent += commands
+        self._has_unsent.set()
+
+    def push_ping(self) -> None:
+        self._has_ping = True
         self._has_unsent.set()
 
     async def take_unsent(self) -> tuple[dict[int, Item], bool]:
@@ -114,9 +105,11 @@ class _CommandTable(Generic[Item]):
         await self._has_unsent.wait()
         self._has_unsent.clear()
         unsent, self._unsent = self._unsent, []
-        commands = {next(self._indexes): command for command in unsent if command}
+        has_ping, self._has_ping = self._has_ping, False
+        commands = dict(enumerate(unsent, self._next_index))
+        self._next_index += len(unsent)
         self._unanswered |= commands
-        return commands, len(commands) < len(unsent)
+        return commands, has_ping
 
     def take_answered(self, indexes: Iterable[int]) -> list[Item]:
         commands = [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
@@ -125,7 +118,7 @@ class _CommandTable(Generic[Item]):
         return commands
 
     def take_all(self) -> list[Item]:
-        commands = [*self._unanswered.values(), *filter(None, self._unsent)]
+        commands = [*self._unanswered.values(), *self._unsent]
         self._unanswered, self._unsent, self.get_count = {}, [], 0
         return commands
 
@@ -146,12 +139,17 @@ class Connection(Generic[Item]):
         # Each overflow connection, with the region that owns it.
         self._overflow_regions: dict[Connection[Item], int] = {}
 
-    def send_command(self, now: float, command: Item) -> None:
+    def send_commands(self, now: float, commands: list[Item]) -> None:
         """Gets never fill the node's window here, so an unavailable region blocks no other."""
-        if self._table.get_count + command.get_count < _MAX_BATCH_GET_COUNT:
-            self._push_command(now, command)
+        get_count = sum([command.get_count for command in commands])
+        if self._table.get_count + get_count < _MAX_BATCH_GET_COUNT:
+            self._push_commands(now, commands, get_count)
+        elif len(commands) == 1:
+            connection = self._select_overflow_connection(commands[0].region)
+            connection._push_commands(now, commands, get_count)
         else:
-            self._select_overflow_connection(command.region)._push_command(now, command)
+            for command in commands:
+                self.send_commands(now, [command])
 
     def _select_overflow_connection(self, region: int) -> "Connection[Item]":
         owners = self._overflow_regions
@@ -167,11 +165,11 @@ class Connection(Generic[Item]):
             owners[connection] = region
         return connection
 
-    def _push_command(self, now: float, command: Item) -> None:
+    def _push_commands(self, now: float, commands: list[Item], get_count: int) -> None:
         if self._table.is_empty():
             self._activity_time = now
             self.connect(now)
-        self._table.push_unsent(command)
+        self._table.push_commands(commands, get_count)
 
     def connect(self, now: float) -> None:
         """Starts to connect, unless the connection is open."""
@@ -194,7 +192,7 @@ class Connection(Generic[Item]):
             self._close(TimeoutError(f"silent for {MAX_SILENCE_S} s"))
         elif silence_s >= MIN_SILENCE_S and not self.is_suspected:
             self.is_suspected, self._activity_time = True, now
-            self._table.push_unsent(None)
+            self._table.push_ping()
 
     def _close(self, error: Exception) -> None:
         if self._task:
@@ -217,7 +215,7 @@ class Connection(Generic[Item]):
                 if response.status_code == httpx.codes.SWITCHING_PROTOCOLS:
                     async with asyncio.TaskGroup() as tasks:
                         tasks.create_task(
-                            self._write_lines(table, response.extensions["network_stream"])
+                            self._write_messages(table, response.extensions["network_stream"])
                         )
                         await self._read_replies(table, response.extensions["network_stream"])
             await self._post_batches(table)
@@ -226,26 +224,26 @@ class Connection(Generic[Item]):
                 self._task, self.is_suspected = None, True
                 self._close(errors.exceptions[0])
 
-    async def _write_lines(
+    async def _write_messages(
         self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
     ) -> None:
         while True:
             commands, has_ping = await table.take_unsent()
-            lines = [command.line for command in commands.values()] + [b""] * (1 + has_ping)
-            await stream.write(b"\n".join(lines))
+            messages = [command.message for command in commands.values()]
+            await stream.write(b"".join(messages) + PING * has_ping)
 
     async def _read_replies(
         self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
     ) -> None:
-        rest = b""
+        data = bytearray()
         while chunk := await stream.read(_READ_BUFFER_BYTES):
             self._record_reply()
-            *lines, rest = (rest + chunk).split(b"\n")
-            for reply in map(_StreamReply.model_validate_json, lines):
-                if outcome := reply.applied or reply.problem:
-                    self._finish_attempts(table, reply.indexes, outcome)
-                elif reply.leader:
-                    self._listener.follow_hint(self.url, reply.leader)
+            data += chunk
+            for index_ranges, content in take_replies(data):
+                if isinstance(content, LeaderHint):
+                    self._listener.follow_hint(self.url, content)
+                elif content:
+                    self._finish_attempts(table, itertools.chain(*index_ranges), content)
         raise ConnectionError("the node closed the command stream")
 
     def _finish_attempts(
@@ -343,11 +341,13 @@ def _take_batch(queue: deque[tuple[int, Item]]) -> dict[int, bytes]:
     byte_count = get_count = 0
     while queue and len(lines) < _MAX_BATCH_COMMAND_COUNT:
         index, command = queue[0]
-        byte_count += len(command.line)
+        line = to_json(convert_to_json(command.message))
+        byte_count += len(line)
         get_count += command.get_count
         if lines and (
             byte_count + len(lines) > MAX_COMMAND_BYTES or get_count > _MAX_BATCH_GET_COUNT
         ):
             break
-        lines[index] = queue.popleft()[1].line
+        lines[index] = line
+        queue.popleft()
     return lines

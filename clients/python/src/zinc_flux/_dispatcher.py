@@ -7,19 +7,21 @@ step does not grow with the number of pending commands.
 
 import asyncio
 import contextlib
+import itertools
 import math
+import operator
 import random
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from uuid import UUID
 
 import httpx
 from pydantic import BaseModel
 
-from ._connection import MAX_SILENCE_S, MIN_SILENCE_S, Connection, LeaderHint, Outcome
+from ._connection import MAX_SILENCE_S, MIN_SILENCE_S, Connection, Outcome
+from ._encoding import LeaderHint
 from ._transport import (
     ATTEMPT_ERRORS,
     NOT_ADMITTED,
@@ -55,7 +57,8 @@ _BUSY_CHECK_INTERVAL_S = 0.02
 _IDLE_CHECK_INTERVAL_S = 2
 _ROUTE_REFRESH_INTERVAL_S = 2
 
-AnyFuture = Future[CommandResult] | asyncio.Future[CommandResult]
+
+_get_region_id = operator.attrgetter("region")
 
 
 class _RouteTable(BaseModel):
@@ -69,10 +72,12 @@ class Submission:
     """A command that has no final result yet."""
 
     region: int
-    key: str
-    line: bytes
+    key: int
+    message: bytes
     get_count: int
-    future: AnyFuture
+    # The dispatcher does not use it.
+    recipient: object
+    result: CommandResult | ZincFluxError | None = None
     start_time: float = 0
     retry_deadline: float = 0
     send_time: float = 0
@@ -81,7 +86,7 @@ class Submission:
     failures: FailedAttempts | None = None
 
     def record_error(self, url: str, error: Exception) -> FailedAttempts:
-        self.failures = self.failures or FailedAttempts(UUID(self.key), is_final_for_command)
+        self.failures = self.failures or FailedAttempts(UUID(int=self.key), is_final_for_command)
         self.failures.record_error(url, error)
         return self.failures
 
@@ -137,7 +142,7 @@ class Dispatcher:
         self,
         settings: Settings,
         http_client: httpx.AsyncClient,
-        complete: Callable[[Submission, CommandResult | ZincFluxError], None],
+        complete: Callable[[list[Submission], CommandResult | ZincFluxError], None],
     ) -> None:
         self._settings = settings
         self._http_client = http_client
@@ -155,20 +160,23 @@ class Dispatcher:
 
     def submit_commands(self, commands: list[Submission]) -> None:
         now = time.monotonic()
+        retry_deadline = now + self._settings.retry_timeout_s
         for command in commands:
-            command.start_time = now
-            command.retry_deadline = now + self._settings.retry_timeout_s
-            region = self._regions.get(command.region) or self._add_region(command.region)
-            if region.window.has_free_slot() and not region.new_queue:
-                self._start_command(now, region, command)
-            elif (
-                now < region.overload_end_time
-                and len(region.new_queue) >= MAX_OVERLOAD_QUEUE_LENGTH
-            ):
-                self._complete(command, command.build_failure())
-            else:
-                region.new_queue.append(command)
-                self._mark_busy(region)
+            command.start_time, command.retry_deadline = now, retry_deadline
+        for region_id, group in itertools.groupby(commands, _get_region_id):
+            region = self._regions.get(region_id) or self._add_region(region_id)
+            region_commands = list(group)
+            free_count = 0 if region.new_queue else region.window.count_free_slots()
+            self._start_commands(now, region, region_commands[:free_count])
+            for command in region_commands[free_count:]:
+                if (
+                    now < region.overload_end_time
+                    and len(region.new_queue) >= MAX_OVERLOAD_QUEUE_LENGTH
+                ):
+                    self._complete([command], command.build_failure())
+                else:
+                    region.new_queue.append(command)
+                    self._mark_busy(region)
 
     def fail_commands(self) -> None:
         """Ends every command, because the client is closing."""
@@ -179,10 +187,10 @@ class Dispatcher:
         for region in regions:
             started_commands += [*region.commands, *region.retry_queue]
             for command in region.new_queue:
-                self._complete(command, ClientClosedError())
+                self._complete([command], ClientClosedError())
         for command in started_commands:
             command.urls = ()
-            self._complete(command, OutcomeUnknownError(UUID(command.key)))
+            self._complete([command], OutcomeUnknownError(UUID(int=command.key)))
         for timer in filter(None, [self._check_timer, *self._retry_timers.values()]):
             timer.cancel()
 
@@ -194,28 +202,35 @@ class Dispatcher:
     def _send_queued_commands(self, now: float, region: _Region) -> None:
         """Fills the window from the queues, and fails the expired commands at their heads."""
         is_overloaded = now < region.overload_end_time
+        commands: list[Submission] = []
+        free_count = region.window.count_free_slots()
         for queue in (region.retry_queue, region.new_queue):
             while queue:
                 if queue[0].is_expired(now, is_region_overloaded=is_overloaded):
                     command = queue.popleft()
-                    self._complete(command, command.build_failure())
-                elif region.window.has_free_slot():
-                    self._start_command(now, region, queue.popleft())
+                    self._complete([command], command.build_failure())
+                elif len(commands) < free_count:
+                    commands.append(queue.popleft())
                 else:
                     break
+        self._start_commands(now, region, commands)
 
-    def _start_command(self, now: float, region: _Region, command: Submission) -> None:
+    def _start_commands(self, now: float, region: _Region, commands: list[Submission]) -> None:
+        if not commands:
+            return
         if not region.commands:
             region.silence_start = min(region.silence_start, now)
             self._mark_busy(region)
-        region.window.occupied_count += 1
-        region.commands[command] = None
-        self._send_attempt(now, region, command)
+        region.window.occupied_count += len(commands)
+        region.commands.update(dict.fromkeys(commands))
+        self._send_attempts(now, region, commands)
 
-    def _send_attempt(self, now: float, region: _Region, command: Submission) -> None:
-        command.send_time = now
-        command.urls += (region.target.url,)
-        region.target.send_command(now, command)
+    def _send_attempts(self, now: float, region: _Region, commands: list[Submission]) -> None:
+        urls = (region.target.url,)
+        for command in commands:
+            command.send_time = now
+            command.urls += urls
+        region.target.send_commands(now, commands)
 
     def _add_region(self, region_id: int) -> _Region:
         if not self._regions:
@@ -230,33 +245,48 @@ class Dispatcher:
 
     def finish_attempts(self, url: str, commands: list[Submission], outcome: Outcome) -> None:
         now = time.monotonic()
-        for command in commands:
-            if url not in command.urls:
+        for region_id, group in itertools.groupby(commands, _get_region_id):
+            # A command that was retried while an attempt was open can have two on one stream.
+            open_commands = [command for command in dict.fromkeys(group) if url in command.urls]
+            if not open_commands:
                 continue
-            region = self._regions[command.region]
-            result = (
-                outcome
-                if type(outcome) is CommandResult
-                else self._handle_failure(now, region, command, url, outcome)
-            )
-            if result is not None:
-                region.commands.pop(command, None)
-                region.silence_start = now if region.commands else math.inf
-                region.failure_count = 0
-                region.reply_duration_s, command.urls = now - command.send_time, ()
-                region.window.occupied_count -= 1
-                region.window.record_result(now, region.reply_duration_s)
-                if region.stragglers and url != region.target.url:
-                    region.indirect_result_time = now
-                self._complete(command, result)
+            region = self._regions[region_id]
+            if isinstance(outcome, CommandResult):
+                self._finish_commands(now, region, url, open_commands, outcome)
+            else:
+                for command in open_commands:
+                    if error := self._handle_failure(now, region, command, url, outcome):
+                        self._finish_commands(now, region, url, [command], error)
             if region.new_queue or region.retry_queue:
                 self._send_queued_commands(now, region)
 
+    def _finish_commands(
+        self,
+        now: float,
+        region: _Region,
+        url: str,
+        commands: list[Submission],
+        result: CommandResult | ZincFluxError,
+    ) -> None:
+        for command in commands:
+            del region.commands[command]
+            command.urls = ()
+        region.silence_start = now if region.commands else math.inf
+        region.failure_count, region.reply_duration_s = 0, now - commands[-1].send_time
+        region.window.record_results(now, len(commands), region.reply_duration_s)
+        if region.stragglers and url != region.target.url:
+            region.indirect_result_time = now
+        self._complete(commands, result)
+
     def _handle_failure(
-        self, now: float, region: _Region, command: Submission, url: str, outcome: Outcome
+        self,
+        now: float,
+        region: _Region,
+        command: Submission,
+        url: str,
+        outcome: Problem | Exception,
     ) -> ZincFluxError | None:
         """Returns the error if it is the region's answer, and otherwise deals with `command`."""
-        assert not isinstance(outcome, CommandResult)
         error = build_error(outcome) if isinstance(outcome, Problem) else outcome
         failures = command.record_error(url, error)
         if not failures.is_retryable:
@@ -372,7 +402,7 @@ class Dispatcher:
                     return
                 region.probe_count += 1
                 command.record_error(urls[-1], TimeoutError("the node is silent"))
-                self._send_attempt(now, region, command)
+                self._send_attempts(now, region, [command])
             region.stragglers.popleft()
 
     def _refresh_routes(self) -> None:

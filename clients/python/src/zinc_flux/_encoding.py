@@ -1,65 +1,247 @@
-"""Turns commands into lines of JSON. Pydantic's serializer takes several times as long."""
+"""The binary messages of the command stream, which `docs/command-stream.md` specifies."""
 
+import base64
 import functools
-import random
+import struct
 import time
-from collections.abc import Callable, Iterable
-from typing import Any, get_type_hints
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+from uuid import UUID
 
-from pydantic import TypeAdapter
-from pydantic_core import to_json
+from pydantic import BaseModel
 
-from .operations import Account, Cell, DecimalInteger, Operation
+from . import operations as types
+from .models import CommandResult, OperationOutput, Problem
+from .operations import Account, Cell, Entry, Operation
 
 MAX_BODY_BYTES = 2 << 20
 # A command of this size still fits in a batch.
 MAX_COMMAND_BYTES = MAX_BODY_BYTES - len('{"commands":[]}')
+PING = bytes(4)
+
+_U8, _U16, _U32, _U64 = (struct.Struct(f"<{code}") for code in "BHIQ")
+_COMMAND_HEADER = struct.Struct("<II16s")
+_pack_cell, _pack_account = struct.Struct("<BI").pack, struct.Struct("<BQ").pack
+_APPLIED_TAG, _PROBLEM_TAG, _LEADER_TAG = range(3)
+_UUID_7_BITS = 0x7000_8000 << 48
+_UUID_RANDOM_MASK = 0x0FFF_3FFF_FFFF_FFFF_FFFF
 
 
-def generate_key_text(generator: random.Random) -> str:
-    """Returns a new UUIDv7 in its text form."""
-    bits = generator.getrandbits(72).to_bytes(9).hex()
-    return f"{_format_key_date(time.time_ns() // 1_000_000)}-7{bits[:3]}-8{bits[3:6]}-{bits[6:]}"
+class LeaderHint(BaseModel):
+    """Where the commands of `region` need no forwarding."""
+
+    region: int
+    url: str
 
 
-@functools.lru_cache(1)
-def _format_key_date(unix_time_ms: int) -> str:
-    return f"{unix_time_ms >> 16:08x}-{unix_time_ms & 0xFFFF:04x}"
+class Reply(NamedTuple):
+    """A node's message. `content` is None for the answer to a ping."""
+
+    index_ranges: list[range]
+    content: CommandResult | Problem | LeaderHint | None
 
 
-def encode_command(region: int, key: str, operations: Iterable[Operation]) -> bytes:
-    """Returns the JSON of a command, without a line break."""
-    if not isinstance(region, int):
-        raise TypeError(f"region is {region!r}; expected an int")
-    documents = []
-    for operation in operations:
-        operation_type: type = type(operation)
-        document = vars(operation).copy()
-        for name, json_name, encode in _list_field_encoders(operation_type):
-            document[json_name] = encode(document.pop(name))
-        documents.append(document)
-    return to_json({"region": region, "key": key, "operations": documents}, inf_nan_mode="strings")
+def build_key(random_bits: int) -> int:
+    """Returns a UUIDv7 with the current time and 74 of the 80 `random_bits`."""
+    return time.time_ns() // 1_000_000 << 80 | _UUID_7_BITS | random_bits & _UUID_RANDOM_MASK
+
+
+class _Reader:
+    """A cursor over a message. It raises `struct.error` at the end."""
+
+    def __init__(self, data: bytes, offset: int = 0) -> None:
+        self.data, self.offset = data, offset
+
+    def read_integer(self, layout: struct.Struct) -> int:
+        self.offset += layout.size
+        value: int = layout.unpack_from(self.data, self.offset - layout.size)[0]
+        return value
+
+    def read_bytes(self) -> bytes:
+        length = self.read_integer(_U32)
+        self.offset += length
+        if self.offset > len(self.data):
+            raise struct.error(f"the message ends within a field of {length} bytes")
+        return self.data[self.offset - length : self.offset]
+
+
+@dataclass(frozen=True)
+class _Field:
+    """Encodes a field of an operation, and converts the result to its JSON form."""
+
+    encode: Callable[[Any], bytes]
+    read_json: Callable[[_Reader], Any]
+
+
+def _encode_bytes(value: bytes) -> bytes:
+    return _U32.pack(len(value)) + value
+
+
+@functools.lru_cache(1024)
+def _encode_name(text: str) -> bytes:
+    return _encode_bytes(text.encode())
+
+
+def _encode_location(location: Cell | Account) -> bytes:
+    if isinstance(location, Account):
+        return _pack_account(1, location.account)
+    if isinstance(location, Cell):
+        return _pack_cell(0, location.cell)
+    raise TypeError(f"the location is {location!r}; expected a Cell or an Account")
+
+
+def _read_location(reader: _Reader) -> object:
+    if reader.read_integer(_U8):
+        return {"account": _DECIMAL.read_json(reader)}
+    return {"cell": reader.read_integer(_U32)}
+
+
+def _make_optional(field: _Field) -> _Field:
+    return _Field(
+        lambda value: b"\0" if value is None else b"\1" + field.encode(value),
+        lambda reader: field.read_json(reader) if reader.read_integer(_U8) else None,
+    )
+
+
+def _encode_amounts(amounts: Mapping[str, int]) -> bytes:
+    pairs = [_encode_name(name) + _U64.pack(amount) for name, amount in amounts.items()]
+    return _U32.pack(len(pairs)) + b"".join(pairs)
+
+
+def _read_amounts(reader: _Reader) -> object:
+    count = reader.read_integer(_U32)
+    return {_NAME.read_json(reader): _DECIMAL.read_json(reader) for _ in range(count)}
+
+
+def _encode_entries(entries: Iterable[Entry]) -> bytes:
+    parts = [_KEY.encode(each.key) + _VERSION.encode(each.expected_version) for each in entries]
+    return _U32.pack(len(parts)) + b"".join(parts)
+
+
+def _read_entries(reader: _Reader) -> object:
+    return [
+        {"key": _KEY.read_json(reader), "expected_version": _VERSION.read_json(reader)}
+        for _ in range(reader.read_integer(_U32))
+    ]
+
+
+_DECIMAL = _Field(_U64.pack, lambda reader: str(reader.read_integer(_U64)))
+_SMALL_INTEGER = _Field(_U32.pack, lambda reader: reader.read_integer(_U32))
+_VERSION = _make_optional(_Field(_U64.pack, lambda reader: reader.read_integer(_U64)))
+_NAME = _Field(_encode_name, lambda reader: reader.read_bytes().decode())
+_KEY = _Field(_encode_name.__wrapped__, _NAME.read_json)
+_VALUE = _Field(_encode_bytes, lambda reader: base64.b64encode(reader.read_bytes()).decode())
+_LOCATION = _Field(_encode_location, _read_location)
+_AMOUNTS = _Field(_encode_amounts, _read_amounts)
+_ENTRIES = _Field(_encode_entries, _read_entries)
+_OWNER = _make_optional(_DECIMAL)
+
+# The fields of each operation. Its index is its tag.
+_LAYOUTS: list[tuple[type[Any], dict[str, _Field]]] = [
+    (types.Move, {"from_": _LOCATION, "to": _LOCATION, "quantity": _NAME, "amount": _DECIMAL}),
+    (types.Source, {"to": _LOCATION, "quantity": _NAME, "amount": _DECIMAL, "reason": _NAME}),
+    (types.Sink, {"from_": _LOCATION, "quantity": _NAME, "amount": _DECIMAL, "reason": _NAME}),
+    (types.Carry, {"account": _DECIMAL, "to_region": _SMALL_INTEGER}),
+    (types.RequireAccount, {"account": _DECIMAL}),
+    (types.Get, {"account": _OWNER, "key": _KEY, "expected_version": _VERSION}),
+    (types.Put, {"account": _OWNER, "key": _KEY, "value": _VALUE, "expected_version": _VERSION}),
+    (types.Delete, {"account": _OWNER, "key": _KEY, "expected_version": _VERSION}),
+    (types.CloseAccount, {"account": _DECIMAL}),
+    (
+        types.Transfer,
+        {"account": _DECIMAL, "to_account": _DECIMAL, "amounts": _AMOUNTS, "entries": _ENTRIES},
+    ),
+    (
+        types.Offer,
+        {"account": _DECIMAL, "offer": _DECIMAL, "to_account": _DECIMAL}
+        | {"give": _AMOUNTS, "take": _AMOUNTS, "give_entries": _ENTRIES, "take_entries": _ENTRIES}
+        | {"timeout_s": _SMALL_INTEGER},
+    ),
+    (types.AcceptOffer, {"account": _DECIMAL, "from_account": _DECIMAL, "offer": _DECIMAL}),
+    (types.CancelOffer, {"account": _DECIMAL, "offer": _DECIMAL}),
+]
+_Encoders = list[tuple[str, Callable[[Any], bytes]]]
 
 
 @functools.cache
-def _list_field_encoders(operation_type: type) -> list[tuple[str, str, Callable[[Any], object]]]:
-    """Returns the name, JSON name and encoder of each field that is not sent as it is."""
-    encoders: dict[str, Callable[[Any], object]] = {}
-    plain_hints = get_type_hints(operation_type)
-    for name, hint in get_type_hints(operation_type, include_extras=True).items():
-        if hint == DecimalInteger:
-            encoders[name] = str
-        elif plain_hints[name] == Cell | Account:
-            encoders[name] = _encode_location
-        elif hint not in (str, int) and name != "type":
-            dump_value = TypeAdapter(hint).dump_python
-            encoders[name] = functools.partial(dump_value, mode="json", warnings="error")
-    return [(name, name.removesuffix("_"), encode) for name, encode in encoders.items()]
+def _find_encoders(operation_type: type) -> tuple[bytes, _Encoders, int]:
+    """Returns the tag of an operation, the encoders of its fields, and its number of gets."""
+    for tag, (layout_type, fields) in enumerate(_LAYOUTS):
+        if issubclass(operation_type, layout_type):
+            encoders = [(name, field.encode) for name, field in fields.items()]
+            return bytes([tag]), encoders, int(layout_type is types.Get)
+    raise TypeError(f"a command cannot contain an object of type {operation_type.__name__}")
 
 
-def _encode_location(location: Cell | Account) -> object:
-    if isinstance(location, Account):
-        return {"account": str(location.account)}
-    if isinstance(location, Cell):
-        return {"cell": location.cell}
-    raise TypeError(f"the location is {location!r}; expected a Cell or an Account")
+def encode_command(region: int, key: int, operations: Sequence[Operation]) -> tuple[bytes, int]:
+    """Returns the message of a command, and its number of `get` operations."""
+    if not (isinstance(region, int) and 0 <= region < 1 << 32):
+        raise TypeError(f"region is {region!r}; expected an unsigned 32-bit int")
+    parts, get_count = [], 0
+    for operation in operations:
+        operation_type: type = type(operation)
+        tag, encoders, added_count = _find_encoders(operation_type)
+        parts.append(tag)
+        get_count += added_count
+        for name, encode in encoders:
+            try:
+                parts.append(encode(getattr(operation, name)))
+            except (struct.error, AttributeError, TypeError) as error:
+                detail = f"{operation_type.__name__}.{name} is {getattr(operation, name)!r:.80}"
+                raise ValueError(f"{detail}: {error}") from error
+    body = b"".join(parts)
+    length = _COMMAND_HEADER.size - _U32.size + len(body)
+    return _COMMAND_HEADER.pack(length, region, key.to_bytes(16)) + body, get_count
+
+
+def convert_to_json(message: bytes) -> dict[str, Any]:
+    """Returns the JSON document of a message from `encode_command`."""
+    _, region, key = _COMMAND_HEADER.unpack_from(message)
+    reader, operations = _Reader(message, _COMMAND_HEADER.size), []
+    while reader.offset < len(message):
+        operation_type, fields = _LAYOUTS[reader.read_integer(_U8)]
+        values = {name.removesuffix("_"): field.read_json(reader) for name, field in fields.items()}
+        operations.append({"type": operation_type.type} | values)
+    return {"region": region, "key": str(UUID(bytes=key)), "operations": operations}
+
+
+def take_replies(data: bytearray) -> list[Reply]:
+    """Removes the whole messages from `data`. It raises `ConnectionError` for a malformed one."""
+    replies, offset = [], 0
+    while (start := offset + _U32.size) <= len(data):
+        end = start + _U32.unpack_from(data, offset)[0]
+        if end > len(data):
+            break
+        try:
+            replies.append(_decode_reply(_Reader(bytes(data[start:end]))))
+        except struct.error as error:
+            raise ConnectionError(f"the node's message is malformed: {error}") from error
+        offset = end
+    del data[:offset]
+    return replies
+
+
+def _decode_reply(reader: _Reader) -> Reply:
+    tag = reader.read_integer(_U8) if reader.data else None
+    if tag not in {_APPLIED_TAG, _PROBLEM_TAG, _LEADER_TAG}:
+        return Reply([], None)
+    index_ranges = []
+    for _ in range(reader.read_integer(_U32)):
+        first_index = reader.read_integer(_U64)
+        index_ranges.append(range(first_index, first_index + reader.read_integer(_U32)))
+    if tag == _APPLIED_TAG:
+        tick, output_count = reader.read_integer(_U64), reader.read_integer(_U32)
+        outputs = [_read_output(reader) for _ in range(output_count)]
+        return Reply(index_ranges, CommandResult(tick=tick, outputs=outputs))
+    model = Problem if tag == _PROBLEM_TAG else LeaderHint
+    return Reply(index_ranges, model.model_validate_json(reader.data[reader.offset :]))
+
+
+def _read_output(reader: _Reader) -> OperationOutput:
+    output = OperationOutput(
+        operation_index=reader.read_integer(_U16), version=reader.read_integer(_U64)
+    )
+    # The constructor would take it for Base64.
+    output.value = reader.read_bytes() if reader.read_integer(_U8) else None
+    return output

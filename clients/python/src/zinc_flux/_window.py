@@ -21,17 +21,19 @@ class Window:
     # It is `None` while the window has its greatest length.
     refusal_time: float | None = None
 
-    def has_free_slot(self) -> bool:
-        return self.occupied_count + 1 <= self.length
+    def count_free_slots(self) -> int:
+        return max(0, int(self.length) - self.occupied_count)
 
     def record_refusal(self, now: float) -> None:
         """Records the refusal of a command that occupies a slot."""
         self.length = max(min(self.length, self.occupied_count) - 1, _MIN_LENGTH)
         self.refusal_time = now
 
-    def record_result(self, now: float, reply_duration_s: float) -> None:
+    def record_results(self, now: float, count: int, reply_duration_s: float) -> None:
+        """Also releases the slots of these `count` commands."""
+        self.occupied_count -= count
         if self.refusal_time is not None:
             has_recovered = now >= self.refusal_time + _MIN_RECOVERY_DELAY_S + 2 * reply_duration_s
-            self.length += 1 if has_recovered else 1 / _RESULTS_PER_INCREMENT
+            self.length += count if has_recovered else count / _RESULTS_PER_INCREMENT
             if self.length >= _MAX_LENGTH:
                 self.length, self.refusal_time = _MAX_LENGTH, None

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import random
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
@@ -14,7 +13,7 @@ from uuid import UUID
 
 from pydantic import BaseModel
 
-from ._encoding import generate_key_text
+from ._encoding import build_key
 from ._interrupts import create_future
 from ._process import ProcessResources, get_process_id
 from ._transport import Request, Settings, Transport
@@ -54,7 +53,7 @@ class _ClusterFile(BaseModel, hide_input_in_errors=True):
 
 def generate_command_key() -> UUID:
     """Returns a new idempotency key: a UUIDv7."""
-    return UUID(generate_key_text(random.SystemRandom()))
+    return UUID(int=build_key(int.from_bytes(os.urandom(10))))
 
 
 @dataclass(frozen=True)
@@ -146,17 +145,10 @@ class Client:
         Each element is what `execute_command` would return or raise for that command.
         """
         self._check_may_wait()
+        worker = self._get_worker()
         # The caller's iterators may raise, so they are exhausted before any command is sent.
-        arguments = [(each.region, tuple(each.operations), each.key) for each in commands]
-        futures = []
-        with contextlib.suppress(ClientClosedError):
-            for region, operations, key in arguments:
-                futures.append(self.submit_command(region, operations, key=key))
-        results = [
-            error if isinstance(error := future.exception(), ZincFluxError) else future.result()
-            for future in futures
-        ]
-        return [*results, *(ClientClosedError() for _ in arguments[len(futures) :])]
+        arguments = [(each.region, each.key, tuple(each.operations)) for each in commands]
+        return worker.execute_commands(arguments)
 
     def _get_resources(self) -> ProcessResources:
         """It takes no lock, because a fork may have copied a locked one."""
