@@ -9,12 +9,27 @@ pub(crate) const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The silences after which a voter's node counts as failed, so that the other two continue as the
 /// only voters. `journal/demotion.md` compares other values.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DemotionDelays {
     /// The silence of a node whose connection was closed or refused, as after the end of its process.
     pub after_disconnection: Duration,
     /// The silence of any other node, which may only be paused or partitioned.
     pub after_silence: Duration,
+}
+
+impl DemotionDelays {
+    /// For a cluster in which no other machine can take a failed voter's place.
+    pub const WITHOUT_SPARE: Self = Self {
+        after_disconnection: Duration::from_millis(250),
+        after_silence: Duration::from_millis(1500),
+    };
+
+    /// A silent voter can resume at any time and then stand in for another, so it stays a voter
+    /// unless its replacement is overdue. An ended process cannot, because it must rejoin first.
+    pub const WITH_SPARE: Self = Self {
+        after_silence: Duration::from_secs(5),
+        ..Self::WITHOUT_SPARE
+    };
 }
 
 /// Settings of [`Replication`](crate::Replication).
@@ -48,10 +63,7 @@ impl ReplicationConfig {
             seed,
             lazy_follower_delay: Duration::ZERO,
             sync_merge_delay: Duration::ZERO,
-            demotion_delays: Some(DemotionDelays {
-                after_disconnection: Duration::from_millis(250),
-                after_silence: Duration::from_millis(1500),
-            }),
+            demotion_delays: Some(DemotionDelays::WITHOUT_SPARE),
             is_host_initially_ready: true,
             is_one_node_world: false,
             max_whole_snapshot_bytes: MAX_PAYLOAD_BYTES,

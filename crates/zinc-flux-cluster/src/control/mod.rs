@@ -363,7 +363,8 @@ impl Control {
                 group,
                 boot_ids,
                 lost_nodes,
-            }) => self.exclude_from_rejoin(context, group, &boot_ids, &lost_nodes),
+                newest_node,
+            }) => self.exclude_from_rejoin(context, group, &boot_ids, &lost_nodes, newest_node),
             Peer(PeerRequest::RecordRecovery { group, boot_ids }) => {
                 self.record_recovery(context, reply_to, group, &boot_ids)
             }

@@ -307,6 +307,7 @@ fn plan_recovery(
                 group,
                 boot_ids: survey.voters.iter().map(|voter| voter.boot_id).collect(),
                 lost_nodes,
+                newest_node: survey.survivor.node,
             },
             recipients: voter_nodes,
         });

@@ -4,14 +4,15 @@
 //! is complete or empty. A corrupt log can lose any subset of the pages, and later updates would not
 //! replace them, so each update also stores a manifest that is checked on start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId, encode_value};
+use zinc_flux_replication::{DemotionDelays, GroupId, NodeId, encode_value};
 
 use super::discarded_members::DiscardedMembers;
+use super::placement::REPLICA_COUNT;
 use crate::context::Context;
 use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
 use crate::message::{ClusterView, MemberState};
@@ -97,6 +98,7 @@ impl ViewCache {
         let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         context.routes.set_view(Arc::clone(&self.view));
+        (context.replication).set_demotion_delays(choose_demotion_delays(&self.view));
         // Before the world exists, most members have no view and could not forward anything.
         let members = self
             .view
@@ -115,6 +117,16 @@ impl ViewCache {
                     .get(&region)
                     .is_some_and(|&first_term| term < first_term)
         });
+    }
+}
+
+fn choose_demotion_delays(view: &ClusterView) -> DemotionDelays {
+    let members = (view.members.values()).filter(|member| member.state == MemberState::Active);
+    let machines = BTreeSet::from_iter(members.map(|member| &member.descriptor.machine));
+    if machines.len() > REPLICA_COUNT {
+        DemotionDelays::WITH_SPARE
+    } else {
+        DemotionDelays::WITHOUT_SPARE
     }
 }
 

@@ -50,6 +50,8 @@ pub(crate) enum PeerRequest {
         group: GroupId,
         boot_ids: Vec<u64>,
         lost_nodes: Vec<NodeId>,
+        /// The node with the longest log, which the rejoin must read.
+        newest_node: NodeId,
     },
     /// Restarts `group` from the local replica alone and grows it to `nodes`. Returns `Probe`.
     RestartGroup {

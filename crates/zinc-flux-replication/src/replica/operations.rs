@@ -303,8 +303,13 @@ impl Replica {
         (self.snapshotter).provide_snapshot(context, &mut self.consensus, followers, request, data);
     }
 
-    pub fn exclude_lost_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
-        self.rejoin.exclude_lost_nodes(&self.consensus, nodes)
+    pub fn exclude_lost_nodes(
+        &mut self,
+        nodes: &[NodeId],
+        newest_node: NodeId,
+    ) -> Result<(), GroupError> {
+        self.rejoin
+            .exclude_lost_nodes(&self.consensus, nodes, newest_node)
     }
 
     pub fn get_quorums(&self) -> Quorums {

@@ -31,6 +31,8 @@ pub(super) struct Rejoin {
     log_floor: Option<LogId>,
     /// The nodes whose voters a release has declared lost. Their state is not read.
     lost_nodes: BTreeSet<NodeId>,
+    /// The node in whose log that release found them. It may name voters that no other one does.
+    newest_node: Option<NodeId>,
     /// For a replica that starts without a disk, the configuration that a disk would have held.
     initial_report: Option<Box<ReplicaReport>>,
 }
@@ -57,7 +59,7 @@ struct RequiredPeers {
     voters: Vec<Member>,
     /// The voters whose logs, with this replica's forgotten one, hold every committed entry.
     floor_voters: Vec<Member>,
-    /// The nodes of `voters`, and the planned nodes of a group with a single voter.
+    /// The nodes of `voters`, the planned nodes of a group with a single voter, and a release's newest node.
     nodes: BTreeSet<NodeId>,
     /// Nodes that may know a newer configuration, even if no other voter does.
     queried_nodes: Vec<NodeId>,
@@ -158,6 +160,7 @@ impl Rejoin {
         &mut self,
         consensus: &Consensus,
         nodes: &[NodeId],
+        newest_node: NodeId,
     ) -> Result<(), GroupError> {
         if self.is_finished() {
             return Ok(());
@@ -169,6 +172,7 @@ impl Rejoin {
             return Err(GroupError::LostQuorum { group });
         }
         self.lost_nodes = nodes.iter().copied().collect();
+        self.newest_node = Some(newest_node);
         self.refresh_log_floor();
         self.reset_backoff();
         Ok(())
@@ -228,10 +232,11 @@ impl Rejoin {
             floor_voters.retain(|voter| latest.outgoing_voters.contains(voter));
         }
         // A disk from the time of a single voter names no other voter, only the planned nodes.
-        let planned_nodes = (latest.planned_nodes.iter().copied())
+        let other_nodes = (latest.planned_nodes.iter().copied())
             .filter(|_| latest.has_single_voter())
+            .chain(self.newest_node)
             .filter(|node| *node != context.config.node_id && is_required(node));
-        let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
+        let nodes = (voters.iter().map(|voter| voter.node).chain(other_nodes)).collect();
         let is_sufficient = !voters.is_empty() || !is_only_voter(context, consensus);
         // A lossless recovery restarts a group in which the loss of one voter leaves no quorum.
         let may_hide_recovery = self.log_floor.is_none()

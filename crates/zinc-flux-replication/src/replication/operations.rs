@@ -9,7 +9,9 @@ use super::Replication;
 use crate::context::Context;
 use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
-use crate::{GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest};
+use crate::{
+    DemotionDelays, GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest,
+};
 
 /// A refused operation on a group. It changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -245,6 +247,11 @@ impl Replication {
             && (self.context.has_peer_failed(node) || self.context.has_hung_disk(node))
     }
 
+    /// Replaces [`ReplicationConfig::demotion_delays`](crate::ReplicationConfig::demotion_delays).
+    pub fn set_demotion_delays(&mut self, delays: DemotionDelays) {
+        self.context.config.demotion_delays = Some(delays);
+    }
+
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.
     pub fn step_down(&mut self, group: GroupId) {
         if let Ok((replica, context)) = self.modify_replica(group) {
@@ -270,15 +277,17 @@ impl Replication {
     }
 
     /// Lets this node's replica rejoin without reading the state of `lost_nodes`. Call it on every
-    /// survivor, and only once no later set of voters can exist. It loses committed entries only if a
-    /// survivor's disk is also old. A lost voter without which there is no quorum is restored as soon
-    /// as its node runs.
-    pub fn recover_group(
+    /// survivor, after asking each node that may hold a voter: `newest_node` has the longest log, and
+    /// the rejoin reads it instead. A commit is then lost only if a second disk is faulty.
+    ///
+    /// A lost voter without which there is no quorum is restored as soon as its node runs.
+    pub fn release_group(
         &mut self,
         group: GroupId,
         lost_nodes: &[NodeId],
+        newest_node: NodeId,
     ) -> Result<(), GroupError> {
-        self.modify_replica(group)?.0.exclude_lost_nodes(lost_nodes)
+        (self.modify_replica(group)?.0).exclude_lost_nodes(lost_nodes, newest_node)
     }
 
     /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only

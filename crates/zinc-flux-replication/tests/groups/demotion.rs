@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupError, GroupId, GroupStatus, LogId, NodeId, RejoinStatus};
+use zinc_flux_replication::{GroupError, GroupId, GroupStatus, NodeId, RejoinStatus};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
 use crate::node::encode_integer;
-use crate::operator::recover_group;
+use crate::operator::{apply_remedy, release_group};
 
 const GROUP: GroupId = GroupId(0);
 const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
@@ -248,9 +248,9 @@ fn one_disk_can_be_lost_or_old_in_every_step_of_a_demotion_or_promotion() {
     }
 }
 
-/// Its disk may be old too, which only an operator can rule out.
+/// Its disk may be old too, and hide a later set of voters.
 #[test]
-fn restarted_survivor_of_two_voters_waits_for_a_lossless_recovery() {
+fn restarted_survivor_of_two_voters_waits_for_a_release() {
     let mut cluster = start_demoted_cluster(1, 3);
     cluster.stop_node(NODES[0], false);
     restart_with_disk(&mut cluster, NODES[1], SimulatedFileSystem::new());
@@ -264,24 +264,23 @@ fn restarted_survivor_of_two_voters_waits_for_a_lossless_recovery() {
         .unwrap();
     let nodes = vec![NODES[1]];
     assert_eq!(status.rejoin, RejoinStatus::Waiting { nodes });
-    recover_group(&mut cluster, GROUP, NODES[1], &NODES[..3]);
+    release_group(&mut cluster, GROUP, &NODES[1..2]);
     cluster.wait_until(Cluster::is_healthy);
-    assert_eq!(
-        LogId::count_lossy_recoveries(get_leader_status(&cluster).route.term),
-        0
-    );
+    cluster.wait_for_commits(3);
 }
 
 #[test]
-fn refuses_to_resume_without_a_quorum_that_may_hold_other_commits() {
+fn refuses_a_release_from_a_quorum_that_may_hold_other_commits() {
     let mut cluster = start_demoted_cluster(1, 3);
-    let result = (cluster.get_replication(NODES[2])).resume_group(GROUP, &NODES[..2], &NODES[..3]);
+    cluster.stop_node(NODES[2], true);
+    cluster.start_node(NODES[2]);
+    let result = (cluster.get_replication(NODES[2])).release_group(GROUP, &NODES[..2], NODES[2]);
     assert_eq!(result, Err(GroupError::LostQuorum { group: GROUP }));
 }
 
-/// A recovery that only released the rejoin would commit the demotion, and need the lost leader again.
+/// A release alone would commit the demotion, and need the lost leader again.
 #[test]
-fn one_recovery_suffices_if_the_leader_is_lost_during_a_demotion() {
+fn one_remedy_suffices_if_the_leader_is_lost_during_a_demotion() {
     for delay_ms in 0..10 {
         let mut cluster = Cluster::start(delay_ms, 3, 1, Duration::ZERO);
         cluster.stop_node(NODES[2], true);
@@ -290,7 +289,7 @@ fn one_recovery_suffices_if_the_leader_is_lost_during_a_demotion() {
         cluster.stop_node(NODES[0], false);
         cluster.start_node(NODES[2]);
         cluster.run_for(2000);
-        recover_group(&mut cluster, GROUP, NODES[0], &NODES[1..3]);
+        apply_remedy(&mut cluster, GROUP, &NODES[..1]);
         cluster.wait_for_commits(20);
     }
 }

@@ -167,3 +167,33 @@ fn old_disk_and_a_paused_former_voter_do_not_serve_beside_an_emptied_former_vote
             .is_some()
     }));
 }
+
+/// Node 2 has missed the move, so only node 3 has the commits that node 1 has forgotten.
+#[test]
+fn released_voter_on_an_old_disk_reads_the_longest_log() {
+    let mut cluster = Cluster::start_with_demotion(1, 4, 1, None);
+    let old_disk = cluster.get_machine(NODES[1]).disk.capture_image();
+    let paused_process = cluster.get_machine(NODES[2]).process.take();
+    (cluster
+        .get_replication(NODES[0])
+        .set_target_nodes(GROUP, &NODES[1..]))
+    .unwrap();
+    cluster.wait_until(|cluster| has_voters(cluster, &NODES[1..]));
+    cluster.wait_for_commits(10);
+    cluster.isolate_nodes(1 << 3);
+    restart_with_disk(&mut cluster, NODES[0], SimulatedFileSystem::new());
+    restart_with_disk(
+        &mut cluster,
+        NODES[1],
+        SimulatedFileSystem::from_image(old_disk),
+    );
+    cluster.get_machine(NODES[2]).process = paused_process;
+    (cluster
+        .get_replication(NODES[1])
+        .release_group(GROUP, &NODES[..1], NODES[3]))
+    .unwrap();
+    cluster.run_for(5000);
+    assert_eq!(cluster.find_leader(GROUP), None);
+    cluster.isolate_nodes(0);
+    cluster.wait_for_commits(3);
+}

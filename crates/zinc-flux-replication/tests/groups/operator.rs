@@ -1,39 +1,53 @@
-//! The lossless recovery that an operator starts when a group waits for a lost replica.
+//! What the control plane or an operator does when a group waits for a lost replica.
 
-use zinc_flux_replication::{GroupError, GroupId, NodeId};
+use zinc_flux_replication::{GroupError, GroupId, GroupStatus, NodeId};
+use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
 
-/// Continues `group` without its voter on `lost_node`, with `nodes` as its intended voters.
-pub fn recover_group(cluster: &mut Cluster, group: GroupId, lost_node: NodeId, nodes: &[NodeId]) {
-    let mut survivors: Vec<_> = (cluster.iter_running())
-        .filter(|&(node, _)| node != lost_node)
-        .filter_map(|(node, replication)| {
-            Some((replication.get_group_status(group)?.last_log_id, node))
-        })
-        .collect();
-    survivors.sort_unstable();
-    let (_, newest_node) = survivors.pop().expect("a replica survives");
-    let replication = cluster.get_replication(newest_node);
-    // The other surviving voters come first, because that deletes their old replicas.
-    let mut new_nodes = vec![newest_node];
-    let voters = replication.get_route(group).unwrap().voters;
-    for &node in (voters.iter().filter(|&&node| node != lost_node)).chain(nodes) {
-        if new_nodes.len() < nodes.len() && !new_nodes.contains(&node) {
-            new_nodes.push(node);
-        }
-    }
-    let quorums = replication.get_group_status(group).unwrap().quorums;
-    if !quorums.can_commit_without(&[lost_node]) {
-        return (replication.resume_group(group, &[lost_node], &new_nodes)).unwrap();
-    }
-    replication.recover_group(group, &[lost_node]).unwrap();
-    for (_, node) in survivors {
-        // A replica that was removed long ago may know no quorum.
-        let result = (cluster.get_replication(node)).recover_group(group, &[lost_node]);
+/// The step that continues a group after machines are lost for good.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Remedy {
+    Release,
+    /// One of two voters is lost, so its node must start with an empty disk.
+    EmptyNode,
+    Salvage,
+}
+
+fn find_newest_replica(cluster: &Cluster, group: GroupId) -> (NodeId, GroupStatus) {
+    let statuses = (cluster.iter_running())
+        .filter_map(|(node, replication)| Some((node, replication.get_group_status(group)?)));
+    (statuses.max_by_key(|(_, status)| status.last_log_id)).expect("a replica survives")
+}
+
+/// Lets every running replica of `group` rejoin without the voters on `lost_nodes`.
+pub fn release_group(cluster: &mut Cluster, group: GroupId, lost_nodes: &[NodeId]) {
+    let (newest_node, _) = find_newest_replica(cluster, group);
+    let nodes = Vec::from_iter(cluster.iter_running().map(|(node, _)| node));
+    for node in nodes.into_iter().filter(|node| !lost_nodes.contains(node)) {
+        // A replica that was removed long ago may know only lost voters.
+        let result = (cluster.get_replication(node)).release_group(group, lost_nodes, newest_node);
         assert!(matches!(
             result,
-            Ok(()) | Err(GroupError::LostQuorum { .. })
+            Ok(()) | Err(GroupError::LostQuorum { .. } | GroupError::NoReplica { .. })
         ));
     }
+}
+
+/// Continues `group` after the loss of the machines of `lost_nodes`, unless it needs a salvage.
+pub fn apply_remedy(cluster: &mut Cluster, group: GroupId, lost_nodes: &[NodeId]) -> Remedy {
+    let quorums = find_newest_replica(cluster, group).1.quorums;
+    let mut lost_voters = lost_nodes.to_vec();
+    lost_voters.retain(|&node| quorums.iter_nodes().any(|voter| voter == node));
+    let remedy = if quorums.can_commit_without(&lost_voters) {
+        Remedy::Release
+    } else if let ([node], false) = (&lost_voters[..], quorums.can_commit_on(&lost_voters)) {
+        cluster.get_machine(*node).disk = SimulatedFileSystem::new();
+        cluster.start_node(*node);
+        Remedy::EmptyNode
+    } else {
+        return Remedy::Salvage;
+    };
+    release_group(cluster, group, &lost_voters);
+    remedy
 }

@@ -5,19 +5,21 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use zinc_flux_replication::{DemotionDelays, GroupId, NodeId, ReplicationConfig};
+use zinc_flux_replication::{DemotionDelays, GroupId, NodeId};
 use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
 
 use crate::cluster::Cluster;
-use crate::operator::recover_group;
+use crate::operator::{Remedy, apply_remedy, release_group};
 use crate::random_schedules::list_seeds;
 
 const GROUP: GroupId = GroupId(0);
 const POLL_INTERVAL_MS: u64 = 10;
-/// The time after which the directory replaces a silent node's replicas.
-const REPLACEMENT_TIMEOUT_MS: u64 = 10_000;
+/// The time after which a leader begins to replace a silent voter: the directory's timeout and a report.
+const REPLACEMENT_DELAY_MS: u64 = 3000;
 /// A group that commits nothing for this long after the last fault needs an operator.
 const OPERATOR_DELAY: Duration = Duration::from_secs(4);
+
+type Policy = Option<DemotionDelays>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum FaultKind {
@@ -39,16 +41,17 @@ struct Fault {
 
 #[derive(Debug, Default)]
 struct Totals {
-    operator_count: u64,
-    /// The schedules that need an operator, although they need none without demotion.
-    regression_count: u64,
-    /// The time without a leader that commits, in the schedules that need no operator in any policy.
+    /// The schedules that need each [`Remedy`].
+    remedy_counts: [u64; 3],
+    /// Those among them in which no node restarts and one machine is lost.
+    silence_count: u64,
+    /// The time without a leader that commits, in the schedules that need no remedy in any policy.
     outage_ms: u64,
     demotion_count: u64,
 }
 
 struct Outcome {
-    needs_operator: bool,
+    remedy: Option<Remedy>,
     outage_ms: u64,
     demotion_count: u64,
 }
@@ -59,8 +62,9 @@ fn draw_duration_ms(random: &mut Rng) -> u64 {
 }
 
 /// Draws two to four faults of the first three nodes. One loses or damages a disk in half of the
-/// schedules. Faults of different nodes may overlap.
-fn draw_faults(random: &mut Rng) -> Vec<Fault> {
+/// schedules. Faults of different nodes may overlap. With `has_spares`, every fourth fault after the
+/// loss of a machine loses a second one.
+fn draw_faults(random: &mut Rng, has_spares: bool) -> Vec<Fault> {
     let fault_count = random.usize(2..=4);
     let disk_fault_index = random.usize(..2 * fault_count);
     let (mut faults, mut start_ms) = (Vec::<Fault>::new(), 0);
@@ -68,6 +72,8 @@ fn draw_faults(random: &mut Rng) -> Vec<Fault> {
         use FaultKind::*;
         let kinds = if index == disk_fault_index {
             &[OldDisk, EmptyDisk, MachineLoss, MachineLoss][..]
+        } else if has_spares && list_nodes(&faults, &[MachineLoss]).len() == 1 {
+            &[Isolation, Restart, Restart, MachineLoss][..]
         } else {
             &[Isolation, Restart, Restart]
         };
@@ -85,6 +91,11 @@ fn draw_faults(random: &mut Rng) -> Vec<Fault> {
         }
     }
     faults
+}
+
+fn list_nodes(faults: &[Fault], kinds: &[FaultKind]) -> Vec<NodeId> {
+    let faults = faults.iter().filter(|fault| kinds.contains(&fault.kind));
+    faults.map(|fault| fault.node).collect()
 }
 
 fn apply_faults(cluster: &mut Cluster, faults: &[Fault], time_ms: u64, old_disks: &[DiskImage]) {
@@ -108,31 +119,43 @@ fn apply_faults(cluster: &mut Cluster, faults: &[Fault], time_ms: u64, old_disks
     cluster.isolate_nodes(isolated_nodes);
 }
 
-fn run_schedule(seed: u64, demotion_delays: Option<DemotionDelays>) -> Outcome {
-    let faults = draw_faults(&mut Rng::with_seed(seed));
-    // Every second schedule has a spare node, which replaces a lost one.
-    let node_count = 3 + seed as u32 % 2;
-    let mut cluster = Cluster::start_with_demotion(seed, node_count, 1, demotion_delays);
+/// Replaces each of `target_nodes` that has been silent for too long, while a spare node remains.
+fn replace_silent_nodes(
+    faults: &[Fault],
+    time_ms: u64,
+    target_nodes: &mut [NodeId],
+    spare_nodes: &mut Vec<NodeId>,
+) {
+    for fault in faults {
+        if time_ms == fault.start_ms + REPLACEMENT_DELAY_MS
+            && (fault.kind == FaultKind::MachineLoss || time_ms < fault.end_ms)
+            && let Some(node) = target_nodes.iter_mut().find(|node| **node == fault.node)
+        {
+            *node = spare_nodes.pop().unwrap_or(*node);
+        }
+    }
+}
+
+fn run_schedule(seed: u64, faults: &[Fault], node_count: u32, policy: Policy) -> Outcome {
+    let mut cluster = Cluster::start_with_demotion(seed, node_count, 1, policy);
     let old_disks: Vec<_> = (cluster.machines.iter())
         .map(|machine| machine.disk.capture_image())
         .collect();
-    let loss = (faults.iter()).find(|fault| fault.kind == FaultKind::MachineLoss);
-    let intended_nodes: Vec<_> = (0..node_count)
-        .map(NodeId)
-        .filter(|&node| loss.is_none_or(|loss| loss.node != node))
-        .take(3)
-        .collect();
+    let mut target_nodes = [0, 1, 2].map(NodeId);
+    let mut spare_nodes = (3..node_count).map(NodeId).collect();
     let end_ms = faults.iter().map(|fault| fault.end_ms).max().unwrap() + 1000;
     let (mut commit_index, mut commit_time_ms, mut outage_ms) = (0, 0, 0);
     for time_ms in (0..=end_ms).step_by(POLL_INTERVAL_MS as usize) {
-        apply_faults(&mut cluster, &faults, time_ms, &old_disks);
-        if loss.is_some_and(|loss| time_ms >= loss.start_ms + REPLACEMENT_TIMEOUT_MS)
-            && intended_nodes.len() == 3
-            && let Some((leader, _)) = cluster.find_leader(GROUP)
+        apply_faults(&mut cluster, faults, time_ms, &old_disks);
+        replace_silent_nodes(faults, time_ms, &mut target_nodes, &mut spare_nodes);
+        if let Some((leader, status)) = cluster.find_leader(GROUP)
+            && target_nodes
+                .iter()
+                .any(|node| node.0 >= 3 && !status.route.voters.contains(node))
         {
             (cluster
                 .get_replication(leader)
-                .set_target_nodes(GROUP, &intended_nodes))
+                .set_target_nodes(GROUP, &target_nodes))
             .unwrap();
         }
         cluster.run_for(POLL_INTERVAL_MS);
@@ -143,56 +166,85 @@ fn run_schedule(seed: u64, demotion_delays: Option<DemotionDelays>) -> Outcome {
         // Proposals are 20 ms apart on average, so a shorter gap is no outage.
         outage_ms += u64::from(time_ms > commit_time_ms + 150) * POLL_INTERVAL_MS;
     }
-    let needs_operator = !cluster.run_until(OPERATOR_DELAY, |cluster| {
+    let lost_nodes = list_nodes(faults, &[FaultKind::MachineLoss]);
+    let mut remedy = None;
+    if !cluster.run_until(OPERATOR_DELAY, |cluster| {
         cluster.checker.get_commit_index(GROUP) > commit_index + 2
-    });
-    if needs_operator {
-        let is_loss =
-            |fault: &&Fault| !matches!(fault.kind, FaultKind::Isolation | FaultKind::Restart);
-        let fault = faults.iter().find(is_loss);
-        let fault =
-            fault.unwrap_or_else(|| panic!("seed {seed} is blocked with every disk intact"));
-        recover_group(&mut cluster, GROUP, fault.node, &intended_nodes);
-        cluster.wait_for_commits(3);
+    }) {
+        if lost_nodes.is_empty() {
+            // Every node runs, so the control plane releases the group by itself.
+            let nodes = list_nodes(faults, &[FaultKind::OldDisk, FaultKind::EmptyDisk]);
+            assert!(
+                !nodes.is_empty(),
+                "the group is blocked with every disk intact"
+            );
+            release_group(&mut cluster, GROUP, &nodes);
+        } else {
+            remedy = Some(apply_remedy(&mut cluster, GROUP, &lost_nodes));
+        }
+        if remedy == Some(Remedy::Salvage) {
+            assert_eq!(lost_nodes.len(), 2, "one lost machine needs a salvage");
+        } else {
+            cluster.wait_for_commits(3);
+        }
     }
     Outcome {
-        needs_operator,
+        remedy,
         outage_ms,
         demotion_count: cluster.sum_counter(|counters| counters.demotion_count),
     }
 }
 
-#[test]
-fn demotion_needs_an_operator_less_often_and_every_recovery_is_lossless() {
-    let build_delays = |disconnection_ms, silence_ms| {
-        Some(DemotionDelays {
-            after_disconnection: Duration::from_millis(disconnection_ms),
-            after_silence: Duration::from_millis(silence_ms),
-        })
-    };
-    let policies = [
-        None,
-        ReplicationConfig::new(NodeId(0), 0).demotion_delays,
-        build_delays(0, 0),
-        build_delays(250, u64::MAX),
-    ];
-    let mut totals: [Totals; 4] = Default::default();
+/// Runs the same schedules under each of `policies`.
+fn compare_policies<const N: usize>(node_count: u32, policies: [Policy; N]) -> [Totals; N] {
+    let mut totals = policies.map(|_| Totals::default());
     for seed in list_seeds() {
-        let outcomes = policies.map(|delays| {
-            std::panic::catch_unwind(|| run_schedule(seed, delays))
-                .unwrap_or_else(|_| panic!("seed {seed} failed with {delays:?}"))
+        let faults = draw_faults(&mut Rng::with_seed(seed), node_count > 3);
+        let outcomes = policies.map(|policy| {
+            std::panic::catch_unwind(|| run_schedule(seed, &faults, node_count, policy))
+                .unwrap_or_else(|_| panic!("seed {seed} failed with {policy:?}: {faults:?}"))
         });
-        let is_comparable = outcomes.iter().all(|outcome| !outcome.needs_operator);
+        let is_comparable = outcomes.iter().all(|outcome| outcome.remedy.is_none());
+        let has_only_silence =
+            list_nodes(&faults, &[FaultKind::Isolation]).len() + 1 == faults.len();
         for (totals, outcome) in totals.iter_mut().zip(&outcomes) {
-            totals.operator_count += u64::from(outcome.needs_operator);
-            totals.regression_count +=
-                u64::from(outcome.needs_operator && !outcomes[0].needs_operator);
+            if let Some(remedy) = outcome.remedy {
+                totals.remedy_counts[remedy as usize] += 1;
+                totals.silence_count += u64::from(has_only_silence);
+            }
             totals.outage_ms += u64::from(is_comparable) * outcome.outage_ms;
             totals.demotion_count += outcome.demotion_count;
         }
     }
     for (policy, totals) in policies.iter().zip(&totals) {
-        println!("{policy:?}: {totals:?}");
+        println!("{node_count} nodes, {policy:?}: {totals:?}");
     }
-    assert!(totals[1].operator_count < totals[0].operator_count);
+    totals
+}
+
+fn build_policy(disconnection_ms: u64, silence_ms: u64) -> Policy {
+    Some(DemotionDelays {
+        after_disconnection: Duration::from_millis(disconnection_ms),
+        after_silence: Duration::from_millis(silence_ms),
+    })
+}
+
+#[test]
+fn demotion_needs_an_operator_less_often_without_a_spare_machine() {
+    let totals = compare_policies(3, [None, Some(DemotionDelays::WITHOUT_SPARE)]);
+    let [without_count, with_count] = totals.map(|totals| totals.remedy_counts.iter().sum::<u64>());
+    assert!(with_count < without_count);
+}
+
+#[test]
+fn silence_and_one_lost_machine_need_no_operator_with_spare_machines() {
+    let policies = [
+        Some(DemotionDelays::WITH_SPARE),
+        None,
+        Some(DemotionDelays::WITHOUT_SPARE),
+        build_policy(5000, 5000),
+        build_policy(0, 5000),
+    ];
+    let [totals, ..] = compare_policies(6, policies);
+    assert_eq!(totals.silence_count, 0);
 }

@@ -11,7 +11,7 @@ use zinc_flux_replication::{
 use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
 
 use crate::cluster::Cluster;
-use crate::operator::recover_group;
+use crate::operator::release_group;
 
 const NODE_COUNT: u32 = 5;
 const ACTION_COUNT: usize = 150;
@@ -159,7 +159,7 @@ impl Schedule {
                     .filter_map(|(_, replication)| replication.get_group_status(group))
                     .any(|status| status.rejoin == blocked);
                 if is_blocked && cluster.find_leader(group).is_none() {
-                    recover_group(cluster, group, faulty_node, &[0, 1, 2].map(NodeId));
+                    release_group(cluster, group, &[faulty_node]);
                 }
             }
         }

@@ -234,7 +234,9 @@ fn restart_beside_a_lost_replica_blocks_until_recovery() {
             nodes: vec![NODES[0]]
         }
     );
-    replication.recover_group(GROUP, &NODES[..1]).unwrap();
+    replication
+        .release_group(GROUP, &NODES[..1], NODES[2])
+        .unwrap();
     cluster.wait_until(Cluster::is_healthy);
 }
 

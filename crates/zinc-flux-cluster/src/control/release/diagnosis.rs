@@ -31,14 +31,20 @@ pub(in crate::control) enum Diagnosis {
     MayLackCommits(&'static str),
 }
 
+/// Returns the longest log, which holds every configuration that one of `replicas` has committed.
+pub(super) fn find_newest_replica<'a>(
+    replicas: &[ReachableReplica<'a>],
+) -> Option<ReachableReplica<'a>> {
+    let get_rank = |(_, replica): &ReachableReplica| (replica.last_log_id, replica.applied_index);
+    replicas.iter().copied().max_by_key(get_rank)
+}
+
 /// `is_silent` selects the nodes that have not answered.
 pub(in crate::control) fn diagnose_group(
     replicas: &[ReachableReplica],
     is_silent: impl Fn(NodeId) -> bool,
 ) -> Diagnosis {
-    // The longest log holds every configuration that a reachable replica has committed.
-    let summaries = replicas.iter().map(|&(_, replica)| replica);
-    let Some(newest) = summaries.clone().max_by_key(|replica| replica.last_log_id) else {
+    let Some((_, newest)) = find_newest_replica(replicas) else {
         return Diagnosis::MayLackCommits("no reachable node holds a replica");
     };
     let quorums = &newest.quorums;
@@ -70,7 +76,11 @@ pub(in crate::control) fn diagnose_group(
         return Diagnosis::MayLackCommits("the surviving voters are a minority");
     }
     let last_indexes = voters.iter().map(|(_, replica)| replica.last_log_id.index);
-    if summaries.map(|replica| replica.applied_index).max() > last_indexes.max()
+    if replicas
+        .iter()
+        .map(|(_, replica)| replica.applied_index)
+        .max()
+        > last_indexes.max()
         || voters.iter().any(|(_, replica)| replica.has_truncated_log)
     {
         return Diagnosis::MayLackCommits("a surviving voter's disk is old or corrupt");

@@ -5,7 +5,7 @@
 //! hold a later set of voters, and probes those. The order matters: a survivor's process must precede
 //! that read, so that every change which its disk can have forgotten precedes the read too.
 //!
-//! Only an operator can declare a silent voter lost. `tools/replication_model` checks these rules.
+//! Only an operator can declare a silent voter lost. The replication crate's `tests/model` checks these rules.
 
 mod automatic;
 mod diagnosis;
@@ -17,7 +17,7 @@ use std::time::Duration;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 pub(super) use self::automatic::ReleaseScheduler;
-use self::diagnosis::{Diagnosis, ReachableReplica, diagnose_group};
+use self::diagnosis::{Diagnosis, ReachableReplica, diagnose_group, find_newest_replica};
 use self::holders::list_unverified_nodes;
 pub(super) use self::holders::{FormerNodes, list_silent_racks};
 use super::Control;
@@ -236,10 +236,7 @@ impl Control {
         let holders = (broadcast.iter_probes()).filter(|(_, probe)| probe.replica.is_some());
         release.first_holders = holders.map(|(node, probe)| (node, probe.boot_id)).collect();
         // The view may omit a voter, which has not been probed then.
-        let replicas = list_replicas(broadcast);
-        let newest = replicas
-            .iter()
-            .max_by_key(|(_, replica)| replica.last_log_id);
+        let newest = find_newest_replica(&list_replicas(broadcast));
         let mut nodes = BTreeSet::from_iter(
             broadcast
                 .responses
@@ -351,6 +348,9 @@ impl Control {
                 .map(|&(_, boot_id)| boot_id)
                 .collect(),
             lost_nodes,
+            newest_node: find_newest_replica(&list_replicas(broadcast))
+                .expect("it has survivors")
+                .0,
         };
         let step = ReleaseStep::ExcludeLostNodes(RecoveryReport {
             is_applied: true,
@@ -369,10 +369,13 @@ impl Control {
         group: GroupId,
         boot_ids: &[u64],
         lost_nodes: &[NodeId],
+        newest_node: NodeId,
     ) -> Outcome {
         self.require_boot_id(context, boot_ids)?;
-        (context.replication.recover_group(group, lost_nodes))
-            .map_err(|error| ControlError::Conflict(error.to_string()))?;
+        (context
+            .replication
+            .release_group(group, lost_nodes, newest_node))
+        .map_err(|error| ControlError::Conflict(error.to_string()))?;
         tracing::warn!(%group, ?lost_nodes, "this replica rejoins without the voters of lost disks");
         let probe = Box::new(self.agent.probe_replica(context, group));
         Ok(Some(PeerResponse::Probe(probe).into()))
