@@ -87,13 +87,40 @@ pub(super) fn add_values(values: &mut [u64], amounts: &[u64]) -> i128 {
     new_sum.to_i128() - old_sum.to_i128()
 }
 
-/// Replaces `bases` with `values - bases`, and returns their sum modulo 2^64.
+/// What a checkpoint learns about a column while it encodes it.
+pub(super) struct Summary {
+    /// The sum of the differences, modulo 2^64.
+    pub difference_sum: u64,
+    pub extremes: (u64, u64),
+}
+
+impl Default for Summary {
+    fn default() -> Self {
+        Self {
+            difference_sum: 0,
+            extremes: (u64::MAX, 0),
+        }
+    }
+}
+
+/// Fills `differences` with `values - bases`, and replaces those `bases` with the `values`.
 #[multiversion(targets("x86_64+avx2"))]
-pub(super) fn compute_differences(values: &[u64], bases: &mut [u64]) -> u64 {
-    bases.iter_mut().zip(values).fold(0, |sum, (base, value)| {
-        *base = value.wrapping_sub(*base);
-        sum.wrapping_add(*base)
-    })
+pub(super) fn replace_bases(
+    values: &[u64],
+    bases: &mut [u64],
+    differences: &mut [u64],
+    summary: &mut Summary,
+) {
+    let (mut sum, (mut min, mut max)) = (summary.difference_sum, summary.extremes);
+    for ((difference, base), &value) in differences.iter_mut().zip(bases).zip(values) {
+        *difference = value.wrapping_sub(std::mem::replace(base, value));
+        (sum, min, max) = (
+            sum.wrapping_add(*difference),
+            min.min(value),
+            max.max(value),
+        );
+    }
+    (summary.difference_sum, summary.extremes) = (sum, (min, max));
 }
 
 /// Adds the changes of `amounts` to `values[first_cell..]`, and appends them to `log`. Returns their

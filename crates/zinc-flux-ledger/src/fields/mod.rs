@@ -17,6 +17,7 @@ mod column;
 mod cover;
 mod encoding;
 mod flux;
+mod interleaved;
 mod kernels;
 mod live;
 mod logged;

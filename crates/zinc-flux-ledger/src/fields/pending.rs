@@ -9,8 +9,8 @@ use std::ops::Range;
 use super::Flux;
 use super::border::{BorderCells, for_each_net_flow};
 use super::column::Column;
-use super::encoding::{encode_dense_cells, encode_sparse_cells};
-use super::kernels::{compute_differences, find_extremes, has_few_values};
+use super::encoding::{encode_differences, encode_sparse_cells};
+use super::kernels::find_extremes;
 use crate::sign::Sign;
 use crate::state::Link;
 
@@ -263,15 +263,14 @@ impl Baseline {
     ) -> u64 {
         add_border_flow(&mut self.values, links, quantity, Sign::Credit);
         let values = self.values.make_dense();
-        let sum = compute_differences(live, values);
-        self.has_large_checkpoint |= !has_few_values(values, get_max_small_count(live.len()));
-        encode_dense_cells(values, record);
-        values.copy_from_slice(live);
-        self.extremes = find_extremes(live);
+        let (summary, is_large) =
+            encode_differences((live, values), get_max_small_count(live.len()), record);
+        self.has_large_checkpoint |= is_large;
+        self.extremes = summary.extremes;
         self.debited_cells.clear();
         add_border_flow(&mut self.values, links, quantity, Sign::Debit);
         self.has_changes = false;
-        sum
+        summary.difference_sum
     }
 }
 
