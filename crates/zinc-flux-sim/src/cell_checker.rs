@@ -2,11 +2,15 @@
 //!
 //! Invariants checked: no cell is negative, and a read has the totals of the tick that it names.
 
+mod rewinds;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zinc_flux_cluster::CellRange;
 use zinc_flux_ledger::{Direction, LinkId, OpenTick, QuantityId, RegionId, RegionState};
+
+use rewinds::RewindChecker;
 
 /// Compares cell reads with the live cells. Its world must hold fewer than 2^63 units per region.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +21,7 @@ struct Observations {
     /// The region, tick, quantity and total at the end of each tick that any leader has run.
     live_totals: BTreeSet<(RegionId, u64, QuantityId, u64)>,
     counts: CellCheckCounts,
+    rewinds: Option<RewindChecker>,
 }
 
 /// How often each checked case has occurred.
@@ -28,6 +33,12 @@ pub struct CellCheckCounts {
     pub repair_count: u64,
     /// Sends that exceeded the logged units of their link's cells.
     pub overdraft_count: u64,
+    /// Takeovers of a state with rewindable sources or sinks that have no cell.
+    pub pool_count: u64,
+    /// Checked takeovers that lost interior flow.
+    pub rewind_count: u64,
+    /// Those of them whose cells a cover has changed.
+    pub cover_count: u64,
 }
 
 fn sum_cells(values: impl IntoIterator<Item = u64>) -> Result<u64, String> {
@@ -66,6 +77,14 @@ pub(crate) fn list_overdraft_thresholds(state: &RegionState, tick: &OpenTick) ->
 }
 
 impl CellChecker {
+    /// Returns a checker that also checks what each takeover rewinds. Its world must have no commands,
+    /// parcels or changes to the topology.
+    pub fn with_rewind_check() -> Self {
+        let checker = Self::default();
+        checker.lock_observations().rewinds = Some(RewindChecker::default());
+        checker
+    }
+
     /// Returns how often each checked case has occurred.
     pub fn get_counts(&self) -> CellCheckCounts {
         self.lock_observations().counts
@@ -75,8 +94,24 @@ impl CellChecker {
         self.0.lock().expect("no check panics")
     }
 
+    /// Checks the cells of `tick` before its physics.
+    pub(crate) fn check_start(&self, tick: &OpenTick, term: u64) -> Result<(), String> {
+        let Observations {
+            rewinds, counts, ..
+        } = &mut *self.lock_observations();
+        if let Some(rewinds) = rewinds {
+            let rewind = rewinds.check_start(tick, term)?;
+            counts.rewind_count += u64::from(rewind.has_lost_flow);
+            counts.cover_count += u64::from(rewind.has_cover);
+        }
+        Ok(())
+    }
+
     /// Checks and records the cells of `tick`, whose physics has run.
-    pub(crate) fn check_tick(&self, tick: &OpenTick) -> Result<(), String> {
+    pub(crate) fn check_tick(&self, tick: &OpenTick, term: u64) -> Result<(), String> {
+        if let Some(rewinds) = &mut self.lock_observations().rewinds {
+            rewinds.record_end(tick, term);
+        }
         for quantity in (0..tick.get_quantities().len() as u16).map(QuantityId) {
             let cells = tick.list_nonzero_cells(quantity);
             let total = sum_cells(cells.into_iter().map(|(_, value)| value))?;
@@ -99,14 +134,25 @@ impl CellChecker {
         self.lock_observations().counts.overdraft_count += link_count as u64;
     }
 
-    /// Counts a takeover of the committed `state`, if that needs a repair.
+    /// Counts a takeover of the committed `state`, if that has a pool or needs a repair.
     pub(crate) fn count_takeover(&self, state: &RegionState) {
-        let mut columns = (0..).map_while(|id| state.get_column(QuantityId(id)));
-        let needs_repair = columns.any(|column| !column.is_current());
-        self.lock_observations().counts.repair_count += u64::from(needs_repair);
+        let is_current = |state: &RegionState| {
+            (0..)
+                .map_while(|id| state.get_column(QuantityId(id)))
+                .all(|column| column.is_current())
+        };
+        if !is_current(state) {
+            let (mut state, counts) = (state.clone(), &mut self.lock_observations().counts);
+            state.cancel_rewindable_pools();
+            match is_current(&state) {
+                true => counts.pool_count += 1,
+                false => counts.repair_count += 1,
+            }
+        }
     }
 
-    /// Commands change totals between ticks, so only a run without players `compares_totals`.
+    /// Commands and the cancellation of a pool change totals between ticks, so only a run without them
+    /// `compares_totals`.
     pub(crate) fn check_read(
         &self,
         region: RegionId,

@@ -1,7 +1,8 @@
 //! Random fault schedules on worlds whose writes would overdraw logged cells without a checkpoint.
 
 use rayon::prelude::*;
-use zinc_flux_sim::{Action, CellChecker, Scenario};
+use zinc_flux_ledger::CheckpointMode;
+use zinc_flux_sim::{Action, CellCheckCounts, CellChecker, Scenario};
 
 const SEED_COUNT: u64 = 120;
 
@@ -53,4 +54,59 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
         "overdraft_count is {overdraft_count}"
     );
     assert_eq!(repair_count, 0, "a new leader needed a repair");
+}
+
+/// Runs the scenario of each seed in covered mode or with rewindable sources, or both.
+fn run_modes(
+    seeds: impl ParallelIterator<Item = u64>,
+    checks_rewinds: bool,
+) -> Vec<CellCheckCounts> {
+    let run_seed = |seed: u64| {
+        let mut scenario = generate_scenario(seed);
+        let water = &mut scenario.workload.quantities[0];
+        water.has_rewindable_sources = seed % 7 < 6;
+        if seed % 5 < 3 {
+            water.checkpoint_mode = CheckpointMode::Covered;
+        }
+        let checker = match checks_rewinds {
+            true => CellChecker::with_rewind_check(),
+            false => CellChecker::default(),
+        };
+        scenario.changes_topology &= !checks_rewinds;
+        scenario.options.cell_checker = Some(checker.clone());
+        let failures = scenario.run().unwrap().failures;
+        assert!(failures.is_empty(), "seed {seed}: {failures:#?}");
+        let counts = checker.get_counts();
+        assert_eq!(
+            counts.repair_count, 0,
+            "seed {seed}: a new leader needed a repair"
+        );
+        counts
+    };
+    seeds.map(run_seed).collect()
+}
+
+#[test]
+fn each_takeover_meets_the_guarantee_of_its_checkpoint_mode() {
+    let counts = run_modes((0..80).into_par_iter().map(|index| 2 * index), true);
+    let sums = counts
+        .iter()
+        .fold([0; 3], |[rewinds, covers, pools], counts| {
+            [
+                rewinds + counts.rewind_count,
+                covers + counts.cover_count,
+                pools + counts.pool_count,
+            ]
+        });
+    assert!(
+        sums.iter().all(|&sum| sum >= 8),
+        "rewinds, covers and pools: {sums:?}"
+    );
+}
+
+#[test]
+fn covers_and_pools_stay_conserved_with_commands_and_topology_changes() {
+    let counts = run_modes((0..60).into_par_iter().map(|index| 2 * index + 1), false);
+    let pool_count: u64 = counts.iter().map(|counts| counts.pool_count).sum();
+    assert!(pool_count >= 20, "pool_count is {pool_count}");
 }

@@ -374,6 +374,7 @@ fn define_quantities(workload: &Workload) -> Vec<QuantityDefinition> {
             };
             quantities.push(QuantityDefinition {
                 checkpoint_group,
+                checkpoint_mode: group.checkpoint_mode,
                 ..QuantityDefinition::new(name)
             });
         }

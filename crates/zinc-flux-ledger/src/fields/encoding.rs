@@ -13,7 +13,9 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::interleaved::{self, CHUNK_LENGTH, Chunk, InterleavedVector, InterleavedWriter, measure_width};
+use super::interleaved::{
+    self, CHUNK_LENGTH, Chunk, InterleavedVector, InterleavedWriter, measure_width,
+};
 use super::kernels::{Summary, has_few_values, list_values, replace_bases};
 use crate::codec::{
     BLOCK_LENGTH, DecodeError, PackedVector, Reader, check_field, encode_vector, write_integer,

@@ -26,7 +26,11 @@ pub(super) type Chunk = [u64; CHUNK_LENGTH];
 /// Returns the bits that the greatest of `values` needs.
 #[inline(always)]
 pub(super) fn measure_width(values: &[u64]) -> usize {
-    (u64::BITS - values.iter().fold(0, |bits, value| bits | value).leading_zeros()) as usize
+    (u64::BITS
+        - values
+            .iter()
+            .fold(0, |bits, value| bits | value)
+            .leading_zeros()) as usize
 }
 
 /// Appends one vector to a buffer, a chunk at a time.
@@ -78,7 +82,11 @@ impl<'a> InterleavedWriter<'a> {
             }
         }
         (self.open_row, self.bit_count) = (open_row, bit_count);
-        (self.output).extend_from_slice(self.complete_rows[..row_count].as_flattened().as_flattened());
+        (self.output).extend_from_slice(
+            self.complete_rows[..row_count]
+                .as_flattened()
+                .as_flattened(),
+        );
     }
 
     pub fn finish(self) {

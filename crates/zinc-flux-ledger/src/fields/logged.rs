@@ -13,7 +13,7 @@ use super::cover::apply_cover;
 use super::encoding::{CellVector, get_max_sparse_count};
 use super::parallel::map_columns;
 use super::pool::Pool;
-use crate::codec::{DecodeError, PackedVector, Reader, write_value};
+use crate::codec::{DecodeError, PackedVector, Reader, check_field, write_value};
 use crate::sign::{Sign, adjust_total};
 use crate::state::Link;
 use crate::{CheckpointMode, QuantityId, RecordError};
@@ -131,7 +131,11 @@ impl LoggedField {
         for column in [&self.values, &self.exact_writes, &flows] {
             column.encode(output);
         }
-        write_value(&self.get_unsettled_units(links), output);
+        let pool_units = self.pool.get_net_units();
+        write_value(
+            &self.get_unsettled_units(links).wrapping_sub(pool_units),
+            output,
+        );
         self.deposits.encode(output);
         write_value(&self.pool, output);
     }
@@ -142,6 +146,7 @@ impl LoggedField {
         field.exact_writes = Column::decode(exact_writes);
         if let Some((deposits, pool)) = format_4_part {
             (field.deposits, field.pool) = (Column::decode(deposits), pool);
+            field.add_to_total(Sign::Credit, pool.get_net_units().cast_unsigned());
         }
         flows.for_each_value(|pair, flow| {
             let settled_flow = get_settled_flow(&mut field.settled_flows, pair as usize, links);
@@ -152,8 +157,8 @@ impl LoggedField {
     }
 }
 
-/// The values, the exact writes, the unsettled flows and the unsettled units of a field, and since
-/// format 4 its deposits and its pool.
+/// The values, the exact writes, the unsettled flows and the unsettled units of a field outside its
+/// pool, and since format 4 its deposits and its pool.
 type FieldEncoding<'a> = ([CellVector<'a>; 3], i128, Option<(CellVector<'a>, Pool)>);
 
 #[inline(always)]
@@ -385,10 +390,13 @@ impl LoggedFields {
             value_count += if values.is_sparse() { 0 } else { cell_count };
         }
         let fields = map_columns(quantity_count, value_count, |quantity| {
-            LoggedField::decode(quantity, &encodings[quantity], links)
+            let field = LoggedField::decode(quantity, &encodings[quantity], links);
+            let total =
+                (field.sum_cells(links).cast_signed()).wrapping_sub(field.pool.get_net_units());
+            check_field(total >= 0, "quantity with a negative total", quantity).map(|()| field)
         });
         Ok(Self {
-            fields: Arc::new(fields),
+            fields: Arc::new(fields.into_iter().collect::<Result<_, _>>()?),
             border: BorderCells::default(),
         })
     }

@@ -174,6 +174,8 @@ impl Host {
                 let state = core.get_region_state(due.region)?;
                 Some((checker, list_overdraft_thresholds(&state, &tick)))
             });
+        let checker = environment.options.cell_checker.as_ref();
+        let start_result = checker.map_or(Ok(()), |checker| checker.check_start(&tick, term));
         let observation = self
             .generator
             .run_tick(&mut tick, term, due, &mut ())
@@ -181,8 +183,8 @@ impl Host {
         if let Some((checker, thresholds)) = overdraft_check {
             checker.count_overdrafts(&tick, &thresholds);
         }
-        if let Some(checker) = &environment.options.cell_checker
-            && let Err(error) = checker.check_tick(&tick)
+        if let Some(checker) = checker
+            && let Err(error) = start_result.and(checker.check_tick(&tick, term))
         {
             context.record_error(format!("a tick of region {}: {error}", due.region));
         }

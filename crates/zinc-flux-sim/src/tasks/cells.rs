@@ -28,10 +28,12 @@ async fn read_region(simulation: Simulation, checker: CellChecker, region: Regio
         first_cell: 0,
         cell_count: None,
     };
+    let workload = &simulation.plan.workload;
+    let has_pool = (workload.quantities.iter()).any(|group| group.has_rewindable_sources);
+    let compares_totals = workload.players.is_none() && !has_pool;
     let response = simulation.submit_region_request(simulation.choose_node(), region, request);
     if let Ok(RegionResponse::Cells(range)) = response.await
-        && let Err(error) =
-            checker.check_read(region, range, simulation.plan.workload.players.is_none())
+        && let Err(error) = checker.check_read(region, range, compares_totals)
     {
         simulation.record_error(format!("a read of region {region}: {error}"));
     }
