@@ -69,10 +69,18 @@ fn format_2_cut_with_a_large_write_opens_whole() {
 fn cut_with_an_overdrawn_cell_is_refused() {
     let region = &mut World::create_pair().regions[0];
     region.run_tick(|tick| send_ore(tick, [1, 0, 0, 0]));
-    let mut state = RegionState::new(&define_region(0, 2), RegionContents::default()).unwrap();
-    (state.apply_record(1, &region.uncommitted_records[0])).unwrap();
+    let encode_snapshot = |other_value| {
+        let contents = RegionContents {
+            columns: vec![vec![0, 0, 0, 0, 0, 0, 0, other_value]],
+            ..RegionContents::default()
+        };
+        let mut state = RegionState::new(&define_region(0, 2), contents).unwrap();
+        (state.apply_record(1, &region.uncommitted_records[0])).unwrap();
+        state.encode_snapshot()
+    };
+    assert!(RegionState::decode_snapshot(&encode_snapshot(0)).is_err());
     assert_eq!(
-        RegionState::decode_cut_snapshot(&state.encode_snapshot()),
+        RegionState::decode_cut_snapshot(&encode_snapshot(1)),
         Err(DecodeError::UnbalancedCells {
             region: RegionId(0)
         })
