@@ -1,13 +1,14 @@
 //! Executes the directory's directives on the groups that this node leads.
 //!
-//! Invariant: few membership changes start at a time, because each one sends a snapshot.
+//! Invariant: few membership changes start at a time, because each one sends a snapshot. A leader
+//! that is to leave hands over with a field checkpoint, as soon as a target is a voter whose host is ready.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::GroupId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::handover_queue::HandoverQueue;
 use super::placement::is_same_node_set;
@@ -27,6 +28,8 @@ pub(super) struct DirectiveExecutor {
     handovers: HandoverQueue,
     queued_changes: VecDeque<(GroupId, ReplicaNodes)>,
     active_changes: Vec<ActiveChange>,
+    /// The started changes that remove this node, until a successor appears.
+    departures: BTreeMap<GroupId, ReplicaNodes>,
     next_poll_time: Option<Duration>,
     has_completed_change: bool,
 }
@@ -55,29 +58,38 @@ impl DirectiveExecutor {
         for directive in directives {
             match directive {
                 Directive::SetNodes(group, nodes) => {
-                    self.handovers.cancel_handover(group);
-                    self.queued_changes.push_back((group, nodes));
+                    self.departures.remove(&group);
+                    if let Some(successor) = find_successor(context, group, &nodes) {
+                        self.hand_over(context, group, successor);
+                    } else {
+                        self.handovers.cancel_handover(group);
+                        self.queued_changes.push_back((group, nodes));
+                    }
                 }
                 Directive::CreateShard(_)
                 | Directive::AwaitReplacement(_)
                 | Directive::ClearEmptyDisk
                 | Directive::ConfirmDepartures
                 | Directive::RecordClockRange(_) => {}
-                Directive::TransferLeadership(group, node) if !is_region_group(group) => {
-                    log_refusal(context.replication.resign_leadership(group, node));
-                }
-                Directive::TransferLeadership(group, node) => {
-                    self.handovers
-                        .queue_handover(context.now.monotonic, group, node);
-                }
+                Directive::TransferLeadership(group, node) => self.hand_over(context, group, node),
             }
         }
         if !self.queued_changes.is_empty() {
-            // In a fixed order, changes that cannot finish would starve the others.
-            context
-                .random
-                .shuffle(self.queued_changes.make_contiguous());
+            // In a fixed order, changes that cannot finish would starve the others. The directory
+            // and the shards are few, and every region depends on them.
+            let changes = self.queued_changes.make_contiguous();
+            context.random.shuffle(changes);
+            changes
+                .sort_by_key(|&(group, _)| (group != GroupId::DIRECTORY, is_region_group(group)));
             self.next_poll_time = Some(context.now.monotonic);
+        }
+    }
+
+    fn hand_over(&mut self, context: &mut Context, group: GroupId, successor: NodeId) {
+        if is_region_group(group) {
+            (self.handovers).queue_handover(context.now.monotonic, group, successor);
+        } else {
+            log_refusal(context.replication.resign_leadership(group, successor));
         }
     }
 
@@ -95,6 +107,15 @@ impl DirectiveExecutor {
         if self.next_poll_time.is_none_or(|time| now < time) {
             return false;
         }
+        for (group, nodes) in std::mem::take(&mut self.departures) {
+            if let Some(successor) = find_successor(context, group, &nodes) {
+                self.active_changes.retain(|change| change.group != group);
+                self.has_completed_change = true;
+                self.hand_over(context, group, successor);
+            } else if context.replication.is_leader(group) {
+                self.departures.insert(group, nodes);
+            }
+        }
         self.active_changes.retain(|change| {
             let is_complete = summarize_replica(context, change.group).is_some_and(|replica| {
                 !replica.is_reconfiguring && is_same_node_set(&replica.voter_nodes, &change.nodes)
@@ -106,13 +127,29 @@ impl DirectiveExecutor {
             && let Some((group, nodes)) = self.queued_changes.pop_front()
         {
             log_refusal(context.replication.set_target_nodes(group, &nodes));
+            if !nodes.contains(&context.config.node_id) {
+                self.departures.insert(group, nodes.clone());
+            }
             self.active_changes.push(ActiveChange {
                 group,
                 nodes,
                 deadline: now + CHANGE_TIMEOUT,
             });
         }
-        self.next_poll_time = (!self.active_changes.is_empty()).then_some(now + POLL_INTERVAL);
+        let is_idle = self.active_changes.is_empty() && self.departures.is_empty();
+        self.next_poll_time = (!is_idle).then_some(now + POLL_INTERVAL);
         self.active_changes.is_empty() && std::mem::take(&mut self.has_completed_change)
     }
+}
+
+/// Returns the first of `nodes` that can take over `group`, if they lack this node.
+fn find_successor(context: &Context, group: GroupId, nodes: &[NodeId]) -> Option<NodeId> {
+    let is_leaving = !nodes.contains(&context.config.node_id);
+    (nodes.iter().copied()).find(|&node| {
+        is_leaving
+            && context
+                .replication
+                .get_successor_index(group, node)
+                .is_some()
+    })
 }

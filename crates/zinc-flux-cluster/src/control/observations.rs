@@ -3,6 +3,8 @@
 //! Invariant: observations are volatile and may be stale. They steer placement and `status`, and no
 //! safety property depends on them.
 
+mod restart_history;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
+use self::restart_history::RestartHistory;
 use super::placement::is_same_node_set;
 use crate::message::peer::{Demotion, GroupReport, NodeReport};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
@@ -40,6 +43,7 @@ pub(super) struct Observations {
     pub max_epoch: u64,
     nodes: FxHashMap<NodeId, NodeObservation>,
     groups: FxHashMap<GroupId, GroupObservation>,
+    restart_histories: FxHashMap<NodeId, RestartHistory>,
 }
 
 fn is_placed_elsewhere(view: &ClusterView, group: GroupId, node: NodeId) -> bool {
@@ -48,6 +52,7 @@ fn is_placed_elsewhere(view: &ClusterView, group: GroupId, node: NodeId) -> bool
 
 impl Observations {
     pub fn record_report(&mut self, node: NodeId, mut report: NodeReport) {
+        (self.restart_histories.entry(node).or_default()).record_report(self.now, &report);
         let previous_time = (self.nodes.get(&node)).and_then(|previous| previous.empty_disk_time);
         let empty_disk_time = (report.has_empty_disk).then(|| previous_time.unwrap_or(self.now));
         for group in self
@@ -96,6 +101,22 @@ impl Observations {
     pub fn get_live_report(&self, node: NodeId) -> Option<&NodeReport> {
         let observation = self.nodes.get(&node)?;
         (self.now < observation.report_time + LIVENESS_TIMEOUT).then_some(&observation.report)
+    }
+
+    /// Returns whether the latest process of `node` has announced its shutdown.
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        (self.restart_histories.get(&node)).is_some_and(RestartHistory::is_stopping)
+    }
+
+    pub fn is_crash_looping(&self, node: NodeId) -> bool {
+        (self.restart_histories.get(&node))
+            .is_some_and(|history| history.is_crash_looping(self.now))
+    }
+
+    /// Returns whether `observer` reports that it does not hear `node`, which one of its groups needs.
+    pub fn is_silent_for(&self, observer: NodeId, node: NodeId) -> bool {
+        (self.get_live_report(observer))
+            .is_some_and(|report| report.silent_partners.contains(&node))
     }
 
     pub fn count_live_members(&self, view: &ClusterView) -> usize {

@@ -169,13 +169,14 @@ impl TestCluster {
         groups: &[GroupId],
         write: impl FnOnce(&mut Self),
     ) {
-        self.set_partition([survivor], 1);
+        self.terminate_process(survivor as u32);
         self.run_for(SECOND);
         write(self);
         let lost_nodes = (0..9).filter(|&node| node / 3 == survivor / 3 && node != survivor);
         let stopped_nodes: Vec<_> = lost_nodes.map(|node| NodeId(node as u32)).collect();
         stopped_nodes.iter().for_each(|node| self.wipe_node(node.0));
-        self.set_partition([survivor], 0);
+        self.start_node(survivor as u32);
+        self.run_for(SECOND);
         for &group in groups {
             let request = ControlRequest::RecoverGroup {
                 group,

@@ -3,6 +3,7 @@
 mod moves;
 mod racks;
 mod removed_regions;
+mod replacement;
 
 use std::time::Duration;
 
@@ -12,6 +13,18 @@ use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
+
+impl TestCluster {
+    /// Stops `node` as SIGTERM does, so that it is replaced only after 10 s.
+    pub fn terminate_process(&mut self, node: u32) {
+        let now = self.get_now();
+        self.get_core(node).begin_shutdown(now);
+        self.run_step();
+        self.wait_until(10, |cluster| cluster.get_core(node).is_shutdown_complete());
+        self.run_step();
+        self.kill_process(node);
+    }
+}
 
 fn count_leaders(cluster: &mut TestCluster, node: u32) -> u32 {
     let status = cluster.get_status(node);
@@ -55,7 +68,7 @@ fn replaces_a_lost_node_if_every_disk_is_slow() {
 fn a_restarted_node_regains_its_regions_without_a_placement_change() {
     let mut cluster = start_world(4, 8);
     let placements = cluster.get_core(0).get_cluster_view().regions.clone();
-    cluster.kill_node(2);
+    cluster.terminate_process(2);
     cluster.run_for(Duration::from_secs(4));
     cluster.start_node(2);
     assert!(
@@ -75,7 +88,7 @@ fn a_restarted_node_regains_its_regions_without_a_placement_change() {
 #[test]
 fn regions_return_one_at_a_time_and_5_seconds_after_the_restart() {
     let mut cluster = start_world(4, 16);
-    cluster.kill_process(2);
+    cluster.terminate_process(2);
     cluster.run_for(Duration::from_secs(4));
     cluster.start_node(2);
     let restart_time = cluster.time;

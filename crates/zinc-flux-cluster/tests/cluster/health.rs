@@ -140,7 +140,7 @@ fn a_node_that_restarts_twice_without_the_directory_is_not_ready_too_early() {
 fn check_second_restart(delay: Duration) {
     let mut cluster = start_world(4, 8);
     cluster.nodes[3].sync_latency = Duration::from_millis(900);
-    cluster.kill_process(2);
+    cluster.terminate_process(2);
     cluster.run_for(Duration::from_secs(11));
     // The first process stores the view that places its groups elsewhere.
     cluster.start_node(2);

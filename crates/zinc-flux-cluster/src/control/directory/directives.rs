@@ -1,23 +1,25 @@
 //! Moves each group towards its placement step by step.
 //!
 //! Invariant: every step is derived from the committed placement and the latest report, so a lost
-//! directive or a new leader at either end only repeats a step.
+//! directive or a new leader at either end only repeats a step. A group changes directly from its
+//! voters to its placement, so no set of voters spans fewer racks than a placement.
+
+mod moves;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::GroupId;
 
+pub(super) use self::moves::MoveTracker;
 use super::healing::accepts_leadership;
 use super::incoming_nodes::IncomingNodes;
 use crate::control::observations::Observations;
-use crate::control::placement::{REPLICA_COUNT, Topology, is_same_node_set};
+use crate::control::placement::REPLICA_COUNT;
 use crate::message::peer::Directive;
-use crate::message::{ClusterView, GroupOverview, GroupState, ReplicaNodes};
+use crate::message::{ClusterView, ReplicaNodes};
 use crate::request::compute_backoff;
 
-/// The age at which `status` lists an unfinished move.
-const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time for which a region stays with the leader that a failover gave it.
 const FAILBACK_DELAY: Duration = Duration::from_secs(5);
 const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
@@ -31,14 +33,14 @@ struct TransferBackoff {
 
 #[derive(Default)]
 pub(super) struct DirectivePlanner {
-    /// Since when each group's voters have differed from its placement.
-    mismatch_times: FxHashMap<GroupId, Duration>,
+    pub moves: MoveTracker,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
     pub incoming_nodes: IncomingNodes,
 }
 
 impl DirectivePlanner {
     pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
+        self.moves.handle_placement_change(group);
         self.transfer_backoffs.insert(
             group,
             TransferBackoff {
@@ -52,22 +54,7 @@ impl DirectivePlanner {
         self.transfer_backoffs
             .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
         self.incoming_nodes.drop_deleted_groups(view);
-        (self.mismatch_times).retain(|&group, _| view.find_group_nodes(group).is_some());
-    }
-
-    /// Returns why `group` is listed as a problem, if it serves and its move is older than [`MOVE_TIMEOUT`].
-    pub fn describe_overdue_move(
-        &self,
-        now: Duration,
-        group: GroupId,
-        overview: &GroupOverview,
-    ) -> Option<String> {
-        let is_overdue = overview.state == GroupState::Serving
-            && !is_same_node_set(&overview.replica_nodes, &overview.target_nodes)
-            && (self.mismatch_times.get(&group)).is_some_and(|&time| now >= time + MOVE_TIMEOUT);
-        is_overdue.then(|| format!(
-            "a move has not finished within {MOVE_TIMEOUT:?}; unless a large state is being copied, connect the leader to the target_replicas of `zinc-flux status --json`, or drain the one that it cannot reach"
-        ))
+        self.moves.drop_expired_state(now, view);
     }
 
     /// Returns the next step for `group`, whose leader has just reported, unless its move `is_delayed`.
@@ -83,12 +70,7 @@ impl DirectivePlanner {
             .flatten();
         let report = observations.get_group_report(group)?;
         (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
-        let target_nodes = view.find_group_nodes(group);
-        if target_nodes.is_none_or(|nodes| is_same_node_set(&report.voter_nodes, nodes)) {
-            self.mismatch_times.remove(&group);
-        } else {
-            self.mismatch_times.entry(group).or_insert(observations.now);
-        }
+        (self.moves).record_report(view, observations, group, is_delayed);
         directive
     }
 
@@ -99,30 +81,17 @@ impl DirectivePlanner {
         group: GroupId,
     ) -> Option<Directive> {
         let leader = observations.get_leader(group)?;
-        let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
         let target_nodes = view
             .find_group_nodes(group)
             .filter(|nodes| !nodes.is_empty())?;
-        let can_lead = |node: &NodeId| {
-            voter_nodes.contains(node)
-                && (view.world.is_none() || observations.is_healthy(group, *node))
-                && accepts_leadership(observations, *node)
-        };
-        if !target_nodes.contains(&leader) {
-            // A leader never removes itself: it transfers the leadership, with a field checkpoint.
-            if let Some(&successor) = target_nodes.iter().find(|node| can_lead(node)) {
-                return Some(Directive::TransferLeadership(group, successor));
-            }
-            // The leader stands in for the target in its own rack, if there is one.
-            let nodes = Topology::new(&view.members).fill_set([leader][..].into(), target_nodes);
-            return plan_membership_change(observations, group, nodes);
-        }
         if !observations.is_placed_on(group, target_nodes) {
             return plan_membership_change(observations, group, target_nodes.clone());
         }
         let preferred_leader = target_nodes[0];
-        if group == GroupId::DIRECTORY || preferred_leader == leader || !can_lead(&preferred_leader)
-        {
+        let can_lead = observations.is_healthy(group, preferred_leader)
+            && accepts_leadership(observations, preferred_leader)
+            && !observations.is_crash_looping(preferred_leader);
+        if group == GroupId::DIRECTORY || preferred_leader == leader || !can_lead {
             return None;
         }
         let now = observations.now;

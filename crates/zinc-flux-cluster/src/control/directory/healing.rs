@@ -1,18 +1,35 @@
 //! Decides which nodes and racks count as lost, and which groups need a repair because of that.
 //!
-//! Invariant: the silence of a node counts only while this leader receives reports.
+//! Invariant: the silence of a node counts only while this leader receives reports, and replaces a
+//! voter only if the leader of its group does not hear it either. A slow node is never lost.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::directives::MoveTracker;
 use super::topology::is_usable;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
-use crate::control::placement::{Availability, REPLICA_COUNT, Repair, RepairLimits, Topology};
-use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
+use crate::control::partner_silence::RESTART_TIMEOUT;
+use crate::control::placement::{
+    Availability, REPLICA_COUNT, RegionLoad, Repair, RepairLimits, Topology,
+};
+use crate::message::{ClusterView, MemberState, ShardId};
 
-/// The silence after which a node's replicas are replaced. An ordinary restart is shorter.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The silence after which the replicas of a node are replaced, unless one of the next three applies.
+const MIN_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The replacement of a node waits for as long as copying its state at this rate would take, because
+/// it may restart meanwhile.
+const COPY_BYTES_PER_S: f64 = (32 << 20) as f64;
+const MAX_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The silence of a whole rack after which groups do without it. Until they have spread out again,
+/// they cannot survive the loss of another, so a brief outage must not cause that.
+const RACK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that has missed a report may have failed together with the one that is being replaced.
+const MAX_SUBSTITUTE_SILENCE: Duration = Duration::from_millis(1100);
+/// A move may copy this many times more slowly than [`COPY_BYTES_PER_S`] before it is abandoned.
+const MOVE_COPY_FACTOR: u32 = 16;
 /// The time after the return of a node in which the other machines of its rack are expected.
 const RACK_RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -23,6 +40,8 @@ pub(super) struct Healer {
     live_node_count: usize,
     /// When `live_node_count` last rose.
     return_time: Duration,
+    /// The time in which the replicas of each node can be copied.
+    copy_durations: FxHashMap<NodeId, Duration>,
 }
 
 impl Healer {
@@ -32,6 +51,7 @@ impl Healer {
             previous_round_time: now,
             live_node_count: 0,
             return_time: now,
+            copy_durations: FxHashMap::default(),
         }
     }
 
@@ -45,6 +65,32 @@ impl Healer {
         if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
             self.return_time = now;
         }
+    }
+
+    /// Takes the sizes of the regions. `region_loads` is in order of region ID.
+    pub fn record_sizes(&mut self, view: &ClusterView, region_loads: &[RegionLoad]) {
+        self.copy_durations.clear();
+        for (region, load) in view.regions.values().zip(region_loads) {
+            let duration = Duration::from_secs_f64(load.demand.state_bytes / COPY_BYTES_PER_S);
+            for &node in &region.nodes {
+                *self.copy_durations.entry(node).or_default() += duration;
+            }
+        }
+    }
+
+    fn get_copy_duration(&self, node: NodeId) -> Duration {
+        self.copy_durations.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `node` has been silent for so long that a copy of `copy_duration` replaces it.
+    fn is_dead(&self, observations: &Observations, node: NodeId, copy_duration: Duration) -> bool {
+        let min_timeout = if observations.is_stopping(node) {
+            RESTART_TIMEOUT
+        } else {
+            MIN_REPLACEMENT_TIMEOUT
+        };
+        self.get_silence(observations, node)
+            >= copy_duration.clamp(min_timeout, MAX_REPLACEMENT_TIMEOUT)
     }
 
     /// Returns whether every live node has had the time to report.
@@ -63,10 +109,9 @@ impl Healer {
         observations: &Observations,
         node: NodeId,
     ) -> Availability {
-        if view.members[&node].state != MemberState::Active
-            || self.get_silence(observations, node) >= REPLACEMENT_TIMEOUT
-            // A node accepts leadership if it has no partners, or their disks hang too.
-            || (observations.has_hung_disk(node) && !accepts_leadership(observations, node))
+        if is_rejected(view, observations, node)
+            || self.is_dead(observations, node, self.get_copy_duration(node))
+            || has_failed_disk(observations, node)
         {
             Availability::Evacuating
         } else if accepts_leadership(observations, node) && observations.can_store_replicas(node) {
@@ -84,8 +129,9 @@ impl Healer {
         topology: &Topology,
     ) -> usize {
         let nodes = (view.members.keys().copied()).filter(|&node| {
-            self.get_availability(view, observations, node) != Availability::Evacuating
+            !is_rejected(view, observations, node)
                 && !observations.has_hung_disk(node)
+                && self.get_silence(observations, node) < RACK_TIMEOUT
         });
         topology.count_racks(&Vec::from_iter(nodes))
     }
@@ -96,57 +142,91 @@ impl Healer {
         observations: &Observations,
         topology: &Topology,
     ) -> RepairLimits {
-        let nodes = view.members.keys().copied();
+        let substitutes = (view.members.keys().copied()).filter(|&node| {
+            is_usable(view, observations, node)
+                && !observations.is_crash_looping(node)
+                && !observations.is_stopping(node)
+                && self.get_silence(observations, node) < MAX_SUBSTITUTE_SILENCE
+        });
         RepairLimits {
             rack_count: self.count_required_racks(view, observations, topology),
-            substitutes: (nodes.filter(|&node| is_usable(view, observations, node))).collect(),
+            substitutes: substitutes.collect(),
             awaits_nodes: self.live_node_count < view.iter_members().count()
                 && observations.now < self.return_time + RACK_RETURN_TIMEOUT,
         }
     }
 
-    /// Returns the groups that have a leader, and lack a node or one of `rack_count` racks.
+    /// Returns the groups that have a leader, and that lack a node or one of `rack_count` racks, or
+    /// whose move is abandoned.
     pub fn list_repairs(
         &self,
         view: &ClusterView,
         observations: &Observations,
         topology: &Topology,
         rack_count: usize,
+        moves: &mut MoveTracker,
     ) -> Vec<Repair> {
-        let repairs = view.iter_groups().filter_map(|(group, nodes)| {
+        let groups = view
+            .iter_groups()
+            .filter(|&(group, _)| is_created(view, group));
+        let repairs = groups.filter_map(|(group, placement)| {
             let leader = observations.get_leader(group)?;
+            let copy_duration = self.get_copy_duration(leader) * MOVE_COPY_FACTOR;
+            let voter_nodes =
+                (moves.poll_abandonment(observations, group, placement, copy_duration))
+                    .filter(|nodes| nodes.iter().all(|node| view.members.contains_key(node)));
+            let nodes = voter_nodes.as_ref().unwrap_or(placement);
             let mut lost_nodes = nodes.clone();
-            lost_nodes.retain(|node| self.is_lost(view, observations, group, *node));
-            let is_due = !lost_nodes.is_empty()
+            lost_nodes.retain(|node| self.is_lost(view, observations, group, leader, *node));
+            let is_due = voter_nodes.is_some()
+                || !lost_nodes.is_empty()
                 || nodes.len() < REPLICA_COUNT
                 || topology.count_racks(nodes) < rack_count;
-            (is_due && is_created(view, group)).then(|| Repair {
+            is_due.then(|| Repair {
                 group,
                 leader,
-                nodes: ReplicaNodes::clone(nodes),
+                nodes: nodes.clone(),
                 lost_nodes,
+                avoided_nodes: moves.list_avoided_nodes(group),
             })
         });
         repairs.collect()
     }
 
-    /// A node that only the directory cannot reach is not lost. That is also the state of most nodes in
+    /// A voter that only the directory cannot reach is not lost. That is also the state of most nodes in
     /// the first second after a partition heals.
     fn is_lost(
         &self,
         view: &ClusterView,
         observations: &Observations,
         group: GroupId,
+        leader: NodeId,
         node: NodeId,
     ) -> bool {
-        let is_replicating = || {
-            observations.get_group_report(group).is_some_and(|report| {
-                report.voter_nodes.contains(&node) && !report.unhealthy_nodes.contains(&node)
-            })
+        let is_voter = || {
+            (observations.get_group_report(group))
+                .is_some_and(|report| report.voter_nodes.contains(&node))
         };
-        self.get_availability(view, observations, node) == Availability::Evacuating
-            && (view.members[&node].state != MemberState::Active || !is_replicating())
+        // The directory does not wait for the regions beside it.
+        let copy_duration = match group {
+            GroupId::DIRECTORY => Duration::ZERO,
+            _ => self.get_copy_duration(node),
+        };
+        is_rejected(view, observations, node)
+            || has_failed_disk(observations, node)
+            || (self.is_dead(observations, node, copy_duration)
+                && (observations.is_silent_for(leader, node) || !is_voter()))
     }
+}
+
+/// Returns whether `node` must hold no replica, even while it runs.
+fn is_rejected(view: &ClusterView, observations: &Observations, node: NodeId) -> bool {
+    view.members[&node].state != MemberState::Active || observations.is_crash_looping(node)
+}
+
+/// A node with a hung disk accepts leadership if it has no partners, or their disks hang too.
+fn has_failed_disk(observations: &Observations, node: NodeId) -> bool {
+    observations.has_hung_disk(node) && !accepts_leadership(observations, node)
 }
 
 /// The nodes of a shard do not change before its group exists.

@@ -406,7 +406,11 @@ impl DirectoryLeader {
             .chain([(GroupId::DIRECTORY, &mut status.directory)]);
         for (group, overview) in groups {
             overview.blocked_cause = (overview.blocked_cause.take()).or_else(|| {
-                (self.scheduler.directives).describe_overdue_move(observations.now, group, overview)
+                (self.scheduler.directives.moves).describe_overdue_move(
+                    observations.now,
+                    group,
+                    overview,
+                )
             });
         }
         for region in &mut status.regions {
@@ -570,6 +574,10 @@ impl DirectoryLeader {
     ) -> Result<DirectoryCommand, ControlError> {
         view.require_running()?;
         let current_nodes = view.get_group_nodes(group)?;
+        let moves = &self.scheduler.directives.moves;
+        if let Some(cause) = moves.describe_failure(self.observations.now, group, requested_nodes) {
+            return Err(ControlError::Conflict(cause));
+        }
         for &node in requested_nodes {
             if view.get_member(node)?.state != MemberState::Active {
                 return Err(ControlError::Conflict(format!(

@@ -16,9 +16,12 @@ use crate::message::ReplicaNodes;
 pub(in crate::control) struct Repair {
     pub group: GroupId,
     pub leader: NodeId,
+    /// The placement, or the present voters if the move to it is abandoned.
     pub nodes: ReplicaNodes,
     /// Those of `nodes` that are dead or draining.
     pub lost_nodes: ReplicaNodes,
+    /// The substitutes to take last, in this order.
+    pub avoided_nodes: Vec<NodeId>,
 }
 
 /// Where the substitutes of one round may be.
@@ -50,17 +53,23 @@ impl Planner<'_> {
             // Of two nodes in one rack, the one that leads more regions stays.
             survivors.sort_by_key(|node| (Reverse(self.nodes[node].led_regions.len()), *node));
             // The sets with the fewest survivors choose first.
-            let key = (survivors.len(), survivors);
+            let key = (survivors.len(), survivors, &repair.avoided_nodes);
             repairs_by_survivors.entry(key).or_default().push(repair);
         }
-        for ((_, survivors), repairs) in repairs_by_survivors {
-            let completed_nodes = self.complete_survivors(&survivors, limits);
+        for ((_, survivors, avoided_nodes), repairs) in repairs_by_survivors {
+            let completed_nodes = self.complete_survivors(&survivors, avoided_nodes, limits);
             for repair in repairs {
                 // Without a substitute, a lost node stays in the set, because it may return.
                 let nodes = (self.topology).fill_set(completed_nodes.clone(), &repair.nodes);
-                if nodes.len() >= repair.nodes.len() && !is_same_node_set(&nodes, &repair.nodes) {
-                    let leader = self.choose_leader(repair, &nodes);
-                    self.set_nodes(repair.group, rotate_to_leader(&nodes, leader));
+                let nodes = if nodes.len() < repair.nodes.len()
+                    || is_same_node_set(&nodes, &repair.nodes)
+                {
+                    repair.nodes.clone()
+                } else {
+                    rotate_to_leader(&nodes, self.choose_leader(repair, &nodes))
+                };
+                if self.view.find_group_nodes(repair.group) != Some(&nodes) {
+                    self.set_nodes(repair.group, nodes);
                 }
             }
         }
@@ -84,7 +93,12 @@ impl Planner<'_> {
 
     /// Returns a set from `survivors` and substitutes. It is short if the machines run out, or if a
     /// rack that is alive has no substitute now.
-    fn complete_survivors(&self, survivors: &[NodeId], limits: &RepairLimits) -> ReplicaNodes {
+    fn complete_survivors(
+        &self,
+        survivors: &[NodeId],
+        avoided_nodes: &[NodeId],
+        limits: &RepairLimits,
+    ) -> ReplicaNodes {
         let topology = &self.topology;
         let limits_share = limits.awaits_nodes && survivors.len() == REPLICA_COUNT;
         let mut candidates = limits.substitutes.clone();
@@ -92,6 +106,7 @@ impl Planner<'_> {
             self.retain_below_share(&mut candidates);
         }
         self.sort_by_preference(&mut candidates);
+        candidates.sort_by_key(|node| avoided_nodes.iter().position(|avoided| avoided == node));
         let mut nodes = topology.extend_across_racks(ReplicaNodes::new(), survivors);
         nodes = topology.extend_across_racks(nodes, &candidates);
         let spans_all_racks = nodes.len() >= limits.rack_count;

@@ -138,6 +138,7 @@ impl Scenario {
                 leader: live_nodes[0],
                 nodes: nodes.clone(),
                 lost_nodes,
+                avoided_nodes: Vec::new(),
             })
         });
         let limits = RepairLimits {

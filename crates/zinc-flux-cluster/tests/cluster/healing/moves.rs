@@ -1,12 +1,12 @@
-//! A region stays reachable while it moves to nodes that have no replica of it yet.
+//! A region stays reachable while it moves to nodes that have no replica of it yet, and every move ends.
 
 use std::time::Duration;
 
-use zinc_flux_cluster::control::ControlRequest;
-use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request, RequestError};
 
 use crate::harness::TestCluster;
-use crate::operator::start_world;
+use crate::operator::{build_plan, build_snapshots, start_world};
 use crate::player::{PLAYER, REGION_0};
 
 fn assert_reachable_from(cluster: &mut TestCluster, node: u32) {
@@ -30,7 +30,7 @@ fn a_region_is_reachable_while_its_move_to_three_other_nodes_stalls() {
         nodes: targets.to_vec(),
     };
     let id = cluster.submit_request(observer, Request::Control(request));
-    (targets.iter()).for_each(|node| cluster.nodes[node.0 as usize].partition_index = 1);
+    (targets.iter()).for_each(|node| cluster.nodes[node.0 as usize].is_disk_stalled = true);
     cluster.wait_for_response(id).unwrap();
     cluster.run_for(Duration::from_secs(2));
     assert_reachable_from(&mut cluster, observer);
@@ -44,7 +44,9 @@ fn a_region_is_reachable_while_its_move_to_three_other_nodes_stalls() {
     cluster.start_node(observer);
     assert_reachable_from(&mut cluster, observer);
 
-    (cluster.nodes.iter_mut()).for_each(|node| node.partition_index = 0);
+    for node in &mut cluster.nodes {
+        (node.partition_index, node.is_disk_stalled) = (0, false);
+    }
     cluster.wait_until(20, |cluster| {
         cluster.find_leader(REGION_0) == Some(targets[0].0)
     });
@@ -65,7 +67,7 @@ fn start_blocked_move() -> TestCluster {
     for nodes in [[3, 4, 5], [3, 4, 6]] {
         let (region, nodes) = (REGION_0, nodes.map(NodeId).to_vec());
         (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
-        cluster.run_for(Duration::from_secs(5));
+        cluster.run_for(Duration::from_secs(2));
     }
     let status = cluster.get_status(0);
     assert_eq!(
@@ -75,34 +77,110 @@ fn start_blocked_move() -> TestCluster {
     cluster
 }
 
-#[test]
-fn status_names_a_move_that_has_not_finished_within_30_s() {
-    let mut cluster = start_blocked_move();
-    let get_cause =
-        |cluster: &mut TestCluster| cluster.get_status(0).regions[0].group.blocked_cause.clone();
-    cluster.run_for(Duration::from_secs(20));
-    assert_eq!(get_cause(&mut cluster), None);
-    // `region move` polls by repeating its request.
-    let (region, nodes) = (REGION_0, [3, 4, 6].map(NodeId).to_vec());
-    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
-    cluster.run_for(Duration::from_secs(10));
-    assert!(get_cause(&mut cluster).is_some_and(|cause| cause.contains("target_replicas")));
-    cluster.nodes[6].blocked_peers.clear();
-    cluster.wait_until(10, |cluster| get_cause(cluster).is_none());
+/// Requests a move of region 0, as each poll of `region move` does. Returns whether it is complete.
+fn request_move(cluster: &mut TestCluster, nodes: [u32; 3]) -> Result<bool, RequestError> {
+    let (region, nodes) = (REGION_0, nodes.map(NodeId).to_vec());
+    let response = cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })?;
+    Ok(matches!(
+        response,
+        ControlResponse::Move {
+            is_complete: true,
+            ..
+        }
+    ))
 }
 
-/// An open bug: the directory keeps a target that reports to it, although the leader cannot reach it.
+fn poll_until_refused(cluster: &mut TestCluster, nodes: [u32; 3], timeout_s: u64) -> String {
+    for _ in 0..timeout_s {
+        match request_move(cluster, nodes) {
+            Ok(is_complete) => assert!(!is_complete),
+            Err(error) => return error.to_string(),
+        }
+        cluster.run_for(Duration::from_secs(1));
+    }
+    panic!("the move is still accepted after {timeout_s} s");
+}
+
+fn assert_settled_on(cluster: &mut TestCluster, nodes: [u32; 3]) {
+    cluster.run_for(Duration::from_secs(3));
+    let group = cluster.get_status(0).regions[0].group.clone();
+    assert_eq!(group.leader, Some(group.target_nodes[0]));
+    assert_eq!(group.leader, Some(NodeId(nodes[0])));
+    assert!(
+        (nodes.iter()).all(|&node| group.target_nodes.contains(&NodeId(node))),
+        "{group:?}"
+    );
+    assert_eq!(
+        (group.healthy_replica_count, group.blocked_cause),
+        (3, None)
+    );
+}
+
 #[test]
-#[should_panic(expected = "the dead voter is not replaced")]
+fn a_move_to_a_node_that_the_leader_cannot_reach_is_abandoned() {
+    let mut cluster = start_blocked_move();
+    let message = poll_until_refused(&mut cluster, [3, 4, 6], 6);
+    assert!(
+        message.contains("node 3, cannot reach nodes [6]"),
+        "{message}"
+    );
+    assert_settled_on(&mut cluster, [3, 4, 5]);
+    cluster.nodes[6].blocked_peers.clear();
+    cluster.run_for(Duration::from_secs(10));
+    cluster.wait_until(3, |cluster| request_move(cluster, [3, 4, 6]).unwrap());
+}
+
+#[test]
 fn a_dead_voter_is_replaced_although_its_successor_is_unreachable() {
     let mut cluster = start_blocked_move();
     cluster.kill_process(5);
-    cluster.run_for(Duration::from_secs(60));
-    let status = cluster.get_status(0);
-    assert!(
-        !status.regions[0].group.replica_nodes.contains(&NodeId(5)),
-        "the dead voter is not replaced"
-    );
+    cluster.run_for(Duration::from_secs(7));
+    let group = cluster.get_status(0).regions[0].group.clone();
+    assert!(!group.replica_nodes.contains(&NodeId(5)), "{group:?}");
+    assert_eq!(group.healthy_replica_count, 3);
+}
+
+/// Nodes 0 to 2 have no host, and nodes 3 and 4 share a rack. Region 0 is on nodes 3, 0 and 1.
+fn start_storage_tier() -> TestCluster {
+    let mut cluster = TestCluster::new(3, |config| {
+        config.requires_region_ready = config.node_id.0 < 3;
+        config.rack = Some([0, 1, 2, 2, 2][config.node_id.0 as usize].to_string());
+    });
+    let plan = build_plan(3, 1, 1.0);
+    cluster.begin_world(&plan);
+    cluster.create_region(0, &build_snapshots(&plan)[0]);
+    (3..5).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.wait_until(3, |cluster| request_move(cluster, [3, 0, 1]).unwrap());
+    cluster
+}
+
+#[test]
+fn a_region_moves_between_hosts_whose_followers_cannot_lead() {
+    let mut cluster = start_storage_tier();
+    cluster.wait_until(3, |cluster| request_move(cluster, [4, 0, 1]).unwrap());
+    let (node, state) = (NodeId(4), zinc_flux_cluster::control::MemberState::Draining);
+    (cluster.execute_control(0, ControlRequest::SetMemberState { node, state })).unwrap();
+    // The first substitute may be node 2, and that move is abandoned.
+    cluster.wait_until(70, |cluster| {
+        cluster.get_core(4).get_region_ids().is_empty()
+    });
+    assert_eq!(cluster.find_leader(REGION_0), Some(3));
+}
+
+#[test]
+fn a_move_to_a_node_without_a_host_is_listed_and_then_abandoned() {
+    // The first move changes only the leader.
+    for nodes in [[0, 1, 3], [2, 0, 1]] {
+        let mut cluster = start_storage_tier();
+        assert_eq!(request_move(&mut cluster, nodes), Ok(false));
+        cluster.run_for(Duration::from_secs(35));
+        let cause = cluster.get_status(0).regions[0].group.blocked_cause.clone();
+        assert!(cause.unwrap().contains("has not finished within 30s"));
+        let message = poll_until_refused(&mut cluster, nodes, 30);
+        assert!(message.contains("host is not ready"), "{message}");
+        assert_settled_on(&mut cluster, [3, 0, 1]);
+    }
 }
 
 /// An open bug: only a readiness check drops a group that has left the node.

@@ -92,6 +92,12 @@ impl Leadership {
         is_host_ready: bool,
     ) -> Option<Member> {
         let is_leaving = !consensus.membership.is_incoming_voter(consensus.get_id());
+        if is_leaving
+            && is_host_ready
+            && (self.reconfiguration).awaits_planned_handover(context.now)
+        {
+            return None;
+        }
         if !is_leaving && is_host_ready {
             let faster_voters = (consensus.membership.voters.iter()).filter(|voter| {
                 context.is_stall_handover_due() && context.has_faster_disk(voter.node)

@@ -16,6 +16,9 @@ use crate::{LogId, NodeId};
 
 /// It is well below the 2 s after which a node may drop an idle replica without state.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the caller transfers the leadership of a leader that a change of its own
+/// removes. It exceeds the longest delay of a planned handover.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(in crate::replica) struct Reconfiguration {
@@ -25,6 +28,8 @@ pub(in crate::replica) struct Reconfiguration {
     last_request: Option<(LogId, Duration)>,
     /// The added learners that have acknowledged nothing, each with the time of its next `KeepAlive`.
     empty_learners: Vec<(Member, Duration)>,
+    /// Until when the handover of a leader that is leaving is left to the caller.
+    departure_deadline: Duration,
 }
 
 impl Reconfiguration {
@@ -34,6 +39,11 @@ impl Reconfiguration {
 
     pub fn set_target_nodes(&mut self, nodes: &[NodeId]) {
         self.target_nodes = nodes.to_vec();
+    }
+
+    /// Whether the caller is about to hand over, which lets it log its deferred state first.
+    pub fn awaits_planned_handover(&self, now: Duration) -> bool {
+        now < self.departure_deadline
     }
 
     pub fn get_preferred_leader(&self) -> Option<NodeId> {
@@ -110,6 +120,7 @@ impl Reconfiguration {
         } else if members.len() != membership.voters.len() || !membership.learners.is_empty() {
             let next = membership.enter_joint(members);
             if can_promote(context, consensus, followers, readiness, &next) {
+                self.departure_deadline = context.now + DEPARTURE_TIMEOUT;
                 consensus.propose_membership(next);
             }
         } else {
