@@ -17,6 +17,7 @@ from .recorder.local_cluster import LocalCluster
 from .recorder.machines import MachineCluster, enter_namespaces
 from .recorder.run import RunOptions, record_run
 from .recorder.session import Session
+from .recorder.zones import MIN_NODE_COUNT, assign_zones
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -56,6 +57,11 @@ def create_parser() -> argparse.ArgumentParser:
         help="give each node its own network namespace and wall clock, and add partitions and "
         "clock errors to the faults",
     )
+    run.add_argument(
+        "--zones",
+        action="store_true",
+        help="divide the nodes into three zones, and lose one in every second round",
+    )
     run.add_argument("--nodes", type=int, default=5, help="passed to up; default: %(default)s")
     run.add_argument(
         "--clock-rate", type=float, default=1, help="passed to up; default: %(default)s"
@@ -77,6 +83,12 @@ def record_history(arguments: argparse.Namespace) -> None:
     """Records one run in `arguments.directory`. A timeout becomes a `failure` event."""
     binary = find_executable("--binary", arguments.binary)
     initial_binary = find_executable("--upgrade-from", arguments.upgrade_from or binary)
+    if arguments.zones and (
+        arguments.cluster or arguments.upgrade_from or arguments.nodes < MIN_NODE_COUNT
+    ):
+        raise ValueError(
+            f"--zones excludes --cluster, --upgrade-from and --nodes below {MIN_NODE_COUNT}"
+        )
     if arguments.machines:
         if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
             raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")
@@ -90,8 +102,10 @@ def record_history(arguments: argparse.Namespace) -> None:
             cluster = cluster_type(
                 initial_binary, arguments.world, arguments.nodes, directory / "cluster", history
             )
-            cluster.clock_rate = arguments.clock_rate
+            cluster.clock_rate, cluster.has_zones = arguments.clock_rate, arguments.zones
             cluster.start_nodes()
+            if arguments.zones:
+                assign_zones(cluster)
             cluster_path = cluster.cluster_path
         print(f"Seed: {arguments.seed}", flush=True)
         session = Session(initial_binary, cluster_path, history)

@@ -1,7 +1,7 @@
 """Seeded rounds of overlapping faults.
 
-Invariant: the faults stay within the fault model. A round damages at most one node's disk, and
-the next round starts only after every group has three healthy replicas again.
+Invariant: the faults stay within the fault model. A round damages the disks of one node or one
+zone, and the next round starts only after every group has three healthy replicas again.
 """
 
 import itertools
@@ -18,8 +18,12 @@ from dataclasses import dataclass
 from .local_cluster import LocalCluster, LocalNode
 from .machines import MachineCluster
 from .session import Session, wait_until
+from .zones import draw_placement, lose_zone
 
-PROCESS_FAULTS = ("kill", "kill", "kill_all", "pause", "pause_in_turn", "terminate", "set_rate")
+PROCESS_FAULTS = (
+    *("kill", "kill", "kill_all", "crash_loop", "terminate"),
+    *("pause", "pause_in_turn", "set_rate"),
+)
 DISK_FAULTS = ("old_disk", "stale_majority", "empty_disk", "corrupt_disk")
 NETWORK_FAULTS = ("isolation", "partition", "one_way_partition", "cut_path")
 CLOCK_FAULTS = ("wrong_clock", "wrong_clock", "all_clocks_ahead")
@@ -52,9 +56,15 @@ class FaultInjector:
         self._nodes = cluster.nodes
         self._regions = regions
         self._rng = rng
+        self._round_count = 0
 
     def run_round(self) -> None:
         """Runs several faults concurrently, and waits until the cluster has healed."""
+        self._round_count += 1
+        if self._cluster.has_zones and self._round_count % 2 == 1:
+            lose_zone(self._session, self._cluster, self._regions, self._rng)
+            self._wait_for_health(has_disk_fault=False)
+            return
         is_replicated = len(self._nodes) > 1
         names = self._rng.choices(
             PROCESS_FAULTS + ("move_region",) * 2 * is_replicated, k=self._rng.randint(2, 4)
@@ -108,7 +118,7 @@ class FaultInjector:
 
     def _generate_fault(self, name: str) -> Fault:
         rng = self._rng
-        # After 10 s the directory replaces a silent node's replicas.
+        # A silent node is replaced after 2 s, or after 10 s if it announced its shutdown.
         duration_s = rng.choices((0, 0.3, 1.5, 4, 13), weights=(3, 3, 3, 2, 1))[0]
         nodes = rng.sample(self._nodes, len(self._nodes))
         return Fault(name, nodes, rng.uniform(0, 4), duration_s, random.Random(rng.random()))
@@ -119,6 +129,8 @@ class FaultInjector:
         node_ids = [node.node_id for node in fault.nodes]
         match fault.name:
             case "move_region":
+                if self._cluster.has_zones:
+                    node_ids = draw_placement(self._cluster, fault.rng)
                 self._session.run_cli("region", "move", region, *node_ids[:3], "--timeout=5s")
             case "set_rate":
                 tick_hz = fault.rng.choice((0.1, 1, 60))
@@ -205,6 +217,12 @@ def stop_nodes(fault: Fault) -> list[LocalNode]:
             kill_nodes(fault.nodes)
             return fault.nodes
         case "kill":
+            node.stop_process()
+        case "crash_loop":
+            for _ in range(2):
+                node.stop_process()
+                node.start_process()
+                time.sleep(1)
             node.stop_process()
         case "terminate":
             node.stop_process(signal.SIGTERM)

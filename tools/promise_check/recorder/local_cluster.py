@@ -79,6 +79,12 @@ class LocalNode:
         """Makes the next start use `binary`."""
         self._command[0] = binary
 
+    def set_rack(self, rack: str) -> None:
+        """Makes the next start use `rack`. The configuration must have none."""
+        path = Path(self._command[self._command.index("--config") + 1])
+        text = path.read_text(encoding="utf-8")
+        path.write_text(f'rack = "{rack}"\n{text}', encoding="utf-8")
+
     def modify_disk(self, modify: Callable[[], object]) -> None:
         """Kills the node, so that `modify` has exclusive access to its data directory."""
         with self._lock:
@@ -130,6 +136,7 @@ class LocalCluster:
     directory: Path
     history: HistoryWriter
     clock_rate: float = 1
+    has_zones: bool = False
     nodes: list[LocalNode] = field(default_factory=list)
     _process: subprocess.Popen[bytes] | None = None
 
