@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zinc_flux_ledger::world::WorldDefinition;
 
-use crate::{NodeState, Total};
+use crate::NodeState;
 
 /// What a world is created from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -96,14 +96,6 @@ pub struct RecoveryRequest {
     pub known_term: Option<u64>,
 }
 
-/// The options of a reconciliation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RepairRequest {
-    /// Whether to return the report without changing anything.
-    pub dry_run: bool,
-}
-
 /// What the recovery of a group keeps and risks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveryReport {
@@ -134,35 +126,6 @@ pub struct ReplicaLog {
     pub term: u64,
     /// The index of the last entry.
     pub index: u64,
-}
-
-/// What the reconciliation of one border changed or would change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ReconciliationReport {
-    /// Whether either region had halted the border.
-    pub was_halted: bool,
-    /// Whether the border was resumed; false for a dry run.
-    pub is_applied: bool,
-    /// The differences that are logged as sources or sinks.
-    pub discrepancies: Vec<LinkDiscrepancy>,
-    /// As `?revision=`, it limits a reconciliation to the state that this report describes.
-    #[serde(default)]
-    pub revision: String,
-}
-
-/// Units of one quantity that a fault duplicated or lost on one link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LinkDiscrepancy {
-    /// The link's sender.
-    pub from: u32,
-    /// The link's receiver.
-    pub to: u32,
-    /// The quantity's name.
-    pub quantity: String,
-    /// Units that the receiver applied and the sender no longer records as sent.
-    pub sources: Total,
-    /// Units that the receiver acknowledged and no longer holds.
-    pub sinks: Total,
 }
 
 /// A registered quantity.

@@ -110,37 +110,3 @@ pub struct RegionCut {
     /// Cumulative sources and sinks.
     pub reasons: Vec<ReasonTotal>,
 }
-
-/// The options of a reconciliation of deliveries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct DeliveryRepairRequest {
-    /// Whether to return the report without logging anything.
-    pub dry_run: bool,
-}
-
-/// What a reconciliation of deliveries found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DeliveryReconciliation {
-    /// By quantity name, the duplicated units, or as a negative number the lost ones.
-    pub surpluses: BTreeMap<String, Drift>,
-    /// By quantity, the initial units of lost regions. They are logged as a sink.
-    pub lost_initial_totals: BTreeMap<String, Total>,
-    /// By quantity, the initial units of duplicated regions. They raise the total that audits require.
-    pub duplicated_initial_totals: BTreeMap<String, Total>,
-    /// Only for a dry run. As `?revision=`, it keeps a reconciliation from following another one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revision: Option<String>,
-}
-
-/// An unsettled offer of which a backup holds neither the offered assets nor the outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct LostOffer {
-    /// The account that made it.
-    pub account: crate::AccountKey,
-    /// Its ID.
-    pub offer: crate::AccountKey,
-    /// The account that could have accepted it.
-    pub to_account: crate::AccountKey,
-}

@@ -65,8 +65,6 @@ pub enum Command {
     Region(Connected<RegionCommand>),
     /// Close, open and remove borders
     Border(Connected<BorderCommand>),
-    /// Resume halted links
-    Link(Connected<LinkCommand>),
     /// Merge accounts that share an ID, and rebuild the account registry
     Account(Connected<AccountCommand>),
     /// List and add conserved quantities
@@ -444,22 +442,6 @@ pub enum Group {
     Directory,
     Shard(u32),
     Region(u32),
-}
-
-#[derive(Subcommand)]
-pub enum LinkCommand {
-    /// Resume the halted links between two regions, and log any discrepancy as a source or sink
-    Reconcile {
-        /// The region at one end
-        region: u32,
-        /// The region at the other end
-        peer: u32,
-        /// List the discrepancy, and change nothing
-        #[arg(long)]
-        dry_run: bool,
-    },
-    /// Log the transfers and distant carries that a lossy recovery duplicated or lost
-    ReconcileDeliveries,
 }
 
 #[derive(Subcommand)]

@@ -3,87 +3,16 @@
 use bytes::Bytes;
 use reqwest::Method;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CommandKey, CreationProgress, DeliveryReconciliation, DeliveryRepairRequest,
-    LostOffer, MoveProgress, MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity,
-    QuantityProgress, ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest,
-    ScanRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
+    CheckResult, CommandKey, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
+    NodeStateRequest, Quantity, QuantityProgress, RecoveryReport, RecoveryRequest, ScanRequest,
+    Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
 use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT};
 use crate::{Client, ClientError, NodeReachability};
-
-/// A repair whose dry run returns the revision for which it is then requested.
-trait Repair: Serialize {
-    type Report: DeserializeOwned;
-
-    fn build_dry_run(&self) -> Self;
-
-    /// Returns `None` if the report of the dry run is the result.
-    fn find_revision<'a>(&self, report: &'a Self::Report) -> Option<&'a str>;
-
-    /// Returns whether both reports list the same amounts to log.
-    fn has_same_amounts(first: &Self::Report, second: &Self::Report) -> bool;
-}
-
-impl Repair for RecoveryRequest {
-    type Report = RecoveryReport;
-
-    fn build_dry_run(&self) -> Self {
-        Self {
-            dry_run: true,
-            ..self.clone()
-        }
-    }
-
-    fn find_revision<'a>(&self, report: &'a RecoveryReport) -> Option<&'a str> {
-        (!self.dry_run).then_some(&report.revision)
-    }
-
-    fn has_same_amounts(_: &RecoveryReport, _: &RecoveryReport) -> bool {
-        true
-    }
-}
-
-impl Repair for RepairRequest {
-    type Report = ReconciliationReport;
-
-    fn build_dry_run(&self) -> Self {
-        Self { dry_run: true }
-    }
-
-    fn find_revision<'a>(&self, report: &'a ReconciliationReport) -> Option<&'a str> {
-        (!self.dry_run && report.was_halted).then_some(&report.revision)
-    }
-
-    fn has_same_amounts(first: &ReconciliationReport, second: &ReconciliationReport) -> bool {
-        first.discrepancies == second.discrepancies
-    }
-}
-
-impl Repair for DeliveryRepairRequest {
-    type Report = DeliveryReconciliation;
-
-    fn build_dry_run(&self) -> Self {
-        Self { dry_run: true }
-    }
-
-    fn find_revision<'a>(&self, report: &'a DeliveryReconciliation) -> Option<&'a str> {
-        let is_intact = report.surpluses.is_empty()
-            && report.lost_initial_totals.is_empty()
-            && report.duplicated_initial_totals.is_empty();
-        (report.revision.as_deref()).filter(|_| !self.dry_run && !is_intact)
-    }
-
-    fn has_same_amounts(first: &DeliveryReconciliation, second: &DeliveryReconciliation) -> bool {
-        first.surpluses == second.surpluses
-            && first.lost_initial_totals == second.lost_initial_totals
-            && first.duplicated_initial_totals == second.duplicated_initial_totals
-    }
-}
 
 fn build_repair_request(path: &str, body: &impl Serialize) -> ApiRequest {
     (ApiRequest::new(Method::POST, path).with_json(body)).with_timeout(LONG_ATTEMPT_TIMEOUT)
@@ -308,68 +237,30 @@ impl Client {
         self.request_repair(path, &request).await
     }
 
-    /// Resumes the halted border between `region` and `peer`.
-    pub async fn reconcile_link(
-        &self,
-        region: u32,
-        peer: u32,
-        dry_run: bool,
-    ) -> Result<ReconciliationReport, ClientError> {
-        self.request_repair(
-            format!("/v1/regions/{region}/links/{peer}/reconcile"),
-            &RepairRequest { dry_run },
-        )
-        .await
-    }
-
-    /// Logs what a lossy recovery has duplicated or lost in deliveries.
-    pub async fn reconcile_deliveries(&self) -> Result<DeliveryReconciliation, ClientError> {
-        let path = "/v1/deliveries/reconcile".to_owned();
-        self.request_repair(path, &DeliveryRepairRequest::default())
-            .await
-    }
-
-    /// Ends an offer that a lossy recovery has lost. Any `region` serves the request.
-    pub async fn settle_lost_offer(
-        &self,
-        region: u32,
-        offer: &LostOffer,
-    ) -> Result<(), ClientError> {
-        let request = ApiRequest::for_region(Method::POST, region, "lost-offers").with_new_key();
-        self.transport
-            .fetch_bytes(request.with_json(offer))
-            .await
-            .map(drop)
-    }
-
     /// Binds `repair` to the revision of a dry run, so that no delayed attempt applies to a later fault.
-    async fn request_repair<T: Repair>(
+    async fn request_repair(
         &self,
         path: String,
-        repair: &T,
-    ) -> Result<T::Report, ClientError> {
+        repair: &RecoveryRequest,
+    ) -> Result<RecoveryReport, ClientError> {
         let deadline = Backoff::new(self.transport.config.retry_timeout).get_deadline();
         // The latest repair that may have executed.
-        let (mut unknown_key, mut unknown_error) = (None, None);
-        // The dry run of the first such repair.
-        let mut first_report = None;
+        let mut unknown_key = None;
+        let dry_run = RecoveryRequest {
+            dry_run: true,
+            ..repair.clone()
+        };
         loop {
-            let request = build_repair_request(&path, &repair.build_dry_run()).without_effect();
-            let report = (self.transport.fetch_json(request).await)
+            let request = build_repair_request(&path, &dry_run).without_effect();
+            let report: RecoveryReport = (self.transport.fetch_json(request).await)
                 .map_err(|error| retain_unknown_outcome(error, unknown_key))?;
-            let Some(revision) = repair.find_revision(&report) else {
-                // This report would deny a repair that an attempt without an answer has made.
-                return unknown_error.map_or(Ok(report), Err);
-            };
-            let request = build_repair_request(&path, repair).with_revision(revision);
+            if repair.dry_run {
+                return Ok(report);
+            }
+            let request = build_repair_request(&path, repair).with_revision(&report.revision);
             let error = match self.transport.fetch_json(request).await {
                 Err(error) => error,
-                Ok(report) => {
-                    // It may omit the amounts that an interrupted attempt has logged.
-                    let is_partial =
-                        first_report.is_some_and(|first| !T::has_same_amounts(&first, &report));
-                    return unknown_error.filter(|_| is_partial).map_or(Ok(report), Err);
-                }
+                report => return report,
             };
             let mut cause = &error;
             if let ClientError::OutcomeUnknown {
@@ -378,8 +269,6 @@ impl Client {
             } = &error
             {
                 (unknown_key, cause) = (Some(*key), last_error);
-                unknown_error = Some(error.clone());
-                first_report.get_or_insert(report);
             }
             let is_outdated =
                 (cause.as_problem()).is_some_and(|problem| problem.code == "revision_changed");

@@ -11,17 +11,12 @@ use zinc_flux_client::{Client, ClientConfig, ClientError};
 const REMOVED_REGION: u32 = 7;
 const FUTURE_KEY_REGION: u32 = 8;
 const CHANGING_REGION: u32 = 9;
-/// The first repair resumes the border between `CHANGING_REGION` and this region.
-const RESUMING_PEER: u32 = 10;
-/// A dry run for this peer has a discrepancy that the report of the repair lacks.
-const INTERRUPTED_PEER: u32 = 77;
 
 /// Answers with the next of `statuses` and a problem document, or with nothing for status 0. A dry
 /// run succeeds, and the repair must have its revision.
 async fn serve_request(
     socket: TcpStream,
     statuses: &mut impl Iterator<Item = u16>,
-    is_halted: &mut bool,
 ) -> std::io::Result<()> {
     let (mut socket, mut head) = (BufReader::new(socket), String::new());
     while socket.read_line(&mut head).await? > "\r\n".len() {}
@@ -32,29 +27,17 @@ async fn serve_request(
         let response = b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
         return socket.write_all(response).await;
     }
-    let is_interrupted = head.contains(&format!("/links/{INTERRUPTED_PEER}/"));
     if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
-        let discrepancy =
-            json!({"from": 0, "to": 1, "quantity": "ore", "sources": "5", "sinks": "0"});
-        let discrepancies = Vec::from_iter(is_interrupted.then_some(discrepancy));
         let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
-            "was_halted": *is_halted, "discrepancies": discrepancies, "is_applied": false, "revision": "3-4",
-            "surpluses": {"ore": "5"}, "lost_initial_totals": {}, "duplicated_initial_totals": {}});
+            "is_applied": false, "revision": "3-4"});
         let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
         return socket.write_all(response.as_bytes()).await;
     }
-    *is_halted &= !head.contains(&format!("/links/{RESUMING_PEER}/"));
-    let is_repair = head.contains("/recover") || head.contains("/reconcile");
+    let is_repair = head.contains("/recover");
     assert_eq!(head.contains("?revision=3-4 "), is_repair, "{head}");
     let Some(status @ 1..) = statuses.next() else {
         return Ok(());
     };
-    if status == 200 && is_interrupted {
-        let report =
-            json!({"was_halted": true, "discrepancies": [], "is_applied": true, "revision": "3-4"});
-        let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
-        return socket.write_all(response.as_bytes()).await;
-    }
     let code = if status == 410 && head.contains(&format!("/regions/{REMOVED_REGION}/")) {
         "region_removed"
     } else if status == 400 && head.contains(&format!("/regions/{FUTURE_KEY_REGION}/")) {
@@ -81,11 +64,8 @@ async fn start_mock_node(statuses: &[u16]) -> ClientConfig {
     config.retry_timeout = Duration::from_secs(if statuses.len() > 1 { 600 } else { 0 });
     let mut statuses = Vec::from(statuses).into_iter().cycle();
     tokio::spawn(async move {
-        let mut is_halted = true;
         while let Ok((socket, _)) = listener.accept().await {
-            serve_request(socket, &mut statuses, &mut is_halted)
-                .await
-                .unwrap();
+            serve_request(socket, &mut statuses).await.unwrap();
         }
     });
     config
@@ -173,11 +153,6 @@ async fn conflict_after_a_lost_response_to_a_repair_is_no_refusal() {
         let client = create_client(statuses).await;
         let error = client.recover_region(0, request.clone()).await.unwrap_err();
         assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
-        let error = client.reconcile_link(0, 1, false).await.unwrap_err();
-        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
-        let client = create_client(statuses).await;
-        let error = client.reconcile_deliveries().await.unwrap_err();
-        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
     }
 }
 
@@ -185,7 +160,10 @@ async fn conflict_after_a_lost_response_to_a_repair_is_no_refusal() {
 async fn repair_is_repeated_for_a_changed_revision() {
     for (statuses, is_unknown) in [(&[409, 403][..], false), (&[0, 409, 403], true)] {
         let client = create_client(statuses).await;
-        let error = (client.reconcile_link(CHANGING_REGION, 1, false).await).unwrap_err();
+        let error = (client
+            .recover_region(CHANGING_REGION, Default::default())
+            .await)
+            .unwrap_err();
         let status = match &error {
             ClientError::OutcomeUnknown { cause, .. } => cause.get_status(),
             error => error.get_status(),
@@ -193,34 +171,6 @@ async fn repair_is_repeated_for_a_changed_revision() {
         assert_eq!(
             (is_outcome_unknown(&error), status),
             (is_unknown, Some(403))
-        );
-    }
-}
-
-#[tokio::test]
-async fn reconciliation_with_a_lost_response_does_not_report_an_intact_border() {
-    let client = create_client(&[0, 409]).await;
-    let result = client
-        .reconcile_link(CHANGING_REGION, RESUMING_PEER, false)
-        .await;
-    assert!(result.as_ref().is_err_and(is_outcome_unknown), "{result:?}");
-    // Without a lost response, another caller has reconciled the border.
-    let client = create_client(&[409, 409]).await;
-    let result = client
-        .reconcile_link(CHANGING_REGION, RESUMING_PEER, false)
-        .await;
-    assert!(!result.unwrap().was_halted);
-}
-
-#[tokio::test]
-async fn reconciliation_does_not_omit_the_amounts_of_an_interrupted_attempt() {
-    for (statuses, is_unknown) in [(&[0, 409, 200][..], true), (&[409, 200], false)] {
-        let client = create_client(statuses).await;
-        let result = (client.reconcile_link(CHANGING_REGION, INTERRUPTED_PEER, false)).await;
-        let outcome = result.map(|report| report.is_applied);
-        assert_eq!(
-            outcome.map_err(|error| is_outcome_unknown(&error)),
-            if is_unknown { Err(true) } else { Ok(true) }
         );
     }
 }
@@ -245,7 +195,7 @@ async fn refused_connection_is_no_attempt_that_may_have_executed() {
     let client = Client::new(config).unwrap();
     for error in [
         client.resume_region(0).await.unwrap_err(),
-        client.reconcile_deliveries().await.unwrap_err(),
+        client.scan_registry(true).await.unwrap_err(),
     ] {
         assert!(matches!(error, ClientError::Transport { .. }), "{error:?}");
     }

@@ -15,11 +15,11 @@ use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
+use crate::legacy::SealRecords;
 use crate::metrics::CoreMetrics;
 use crate::relay::{PathKind, RELAY_CHANNEL, Relay};
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
-use crate::seal_records::SealRecords;
 
 /// The channel of a packet that carries link frames.
 pub const FRAME_CHANNEL: u8 = Channel::Frame as u8;

@@ -15,6 +15,7 @@ mod delay_meter;
 mod error;
 mod event;
 mod histogram;
+mod legacy;
 mod local_regions;
 mod message;
 mod metrics;
@@ -24,7 +25,6 @@ mod registry;
 mod relay;
 mod request;
 mod route;
-mod seal_records;
 
 pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost};
 pub use config::{CoreConfig, Now, Tuning};
@@ -35,10 +35,9 @@ pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
 pub use message::{
     AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, CommandOverload, DegradedLink,
-    DuplicateAccount, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, ReconciliationReport, RegionRequest,
-    RegionResponse, RegionStatus, Request, RequestError, RequestId, RequestResult, Response,
-    ShardId, ShardStatus,
+    DuplicateAccount, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse, RegionStatus, Request, RequestError,
+    RequestId, RequestResult, Response, ShardId, ShardStatus,
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;

@@ -18,8 +18,6 @@ pub(crate) trait LocalRegions {
     fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId);
     fn count_replicas(&self) -> usize;
     fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
-    /// Returns whether this node's replica of `region` holds a step of a topology change, committed or not.
-    fn holds_step(&self, context: &Context, region: RegionId) -> bool;
     /// Returns the record that a lossy recovery from this node's replica of `region` appends.
     fn build_recovery_record(&self, region: RegionId) -> Option<Bytes>;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.

@@ -312,7 +312,7 @@ pub enum Refusal {
     NotNeighbor { to_region: RegionId },
     #[error("the link to region {to_region} is at its bound of unacknowledged parcels")]
     ParcelEscrowFull { to_region: RegionId },
-    #[error("the link to region {to_region} is halted until an operator reconciles it")]
+    #[error("the link to region {to_region} is halted until a salvage")]
     LinkHalted { to_region: RegionId },
     #[error("key {key:?} has version {version}, not expected_version {expected_version}")]
     VersionMismatch {

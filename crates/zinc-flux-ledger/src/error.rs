@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ESCROW_BOUND, MAX_NAME_BYTES, MAX_RECORD_WRITE_BYTES};
-use crate::{LinkId, QuantityId, ReconcileError, Refusal};
+use crate::{LinkId, QuantityId, Refusal};
 
 /// Why a write was rejected. A rejected write changes nothing, and an open tick stays usable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -37,8 +37,6 @@ pub enum WriteError {
         quantity_count: usize,
         cause: String,
     },
-    #[error(transparent)]
-    Reconciliation(#[from] ReconcileError),
     #[error("the tick has logged {byte_count} bytes, above the limit of {MAX_RECORD_WRITE_BYTES}")]
     RecordFull { byte_count: usize },
 }

@@ -52,8 +52,8 @@ pub use state::{
     BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction,
     EvictedCommands, FrozenFeeds, HaltCause, HistoryContext, HistoryReceipts, KnownAccount,
     LazySnapshot, LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError,
-    Occupancy, ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionOutline,
-    RegionPhase, RegionState, Removal, SettledCut, StepPosition, StreamId,
+    Occupancy, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState,
+    Removal, SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

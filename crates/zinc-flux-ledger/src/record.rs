@@ -13,12 +13,12 @@ use crate::codec::{
 use crate::fields::CellVector;
 use crate::sign::Sign;
 use crate::state::{
-    Format1Parcel, HistoryPosition, KeyClock, NumberSkip, Parcel, StepPosition, StreamId,
-    TopologyEvent,
+    Format1Parcel, HistoryPosition, KeyClock, LostTotal, NumberSkip, Parcel, ReceiverState,
+    StepPosition, StreamId, TopologyEvent,
 };
 use crate::{
     AccountId, CheckpointMode, CommandKey, CutMarker, Direction, FeedEntry, HaltCause, LinkId,
-    QuantityDefinition, QuantityId, ReceiverState, RegionState, TickRate,
+    QuantityDefinition, QuantityId, RegionState, TickRate,
 };
 
 // A tag must be below 32, because a greater byte continues a section.
@@ -197,7 +197,7 @@ pub(crate) enum Event {
     Topology(StepPosition, TopologyEvent),
     /// Follows the `AddQuantity` of this quantity and bound.
     SetDefaultBound(QuantityId, u64),
-    LostTotal(QuantityId, crate::audit::LostTotal),
+    LostTotal(QuantityId, LostTotal),
     /// The idempotency key of an administrative request.
     RequestKey {
         key: CommandKey,

@@ -55,7 +55,6 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Node(command) => run_node_command(command).await,
         Command::Region(arguments) => region::run_region_command(arguments).await,
         Command::Border(arguments) => topology::run_border_command(arguments).await,
-        Command::Link(arguments) => repair::run_link_command(arguments).await,
         Command::Account(arguments) => account::run_account_command(arguments).await,
         Command::Quantity(arguments) => registry::run_quantity_command(arguments).await,
         Command::Token(arguments) => registry::run_token_command(arguments).await,

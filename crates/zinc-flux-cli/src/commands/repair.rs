@@ -1,16 +1,14 @@
-//! `region recover` and `link reconcile`.
+//! `region recover`.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future, stream};
-use zinc_flux::SettledCut;
 use zinc_flux::cluster::control::NO_RECOVERY_NEEDED;
-use zinc_flux_api::{ClusterStatus, LostOffer, RecoveryReport, RecoveryRequest};
+use zinc_flux_api::{ClusterStatus, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError, NodeReachability};
 
-use super::export::download_backup;
-use crate::arguments::{Connected, Connection, Group, LinkCommand, RecoverArguments};
+use crate::arguments::{Connection, Group, RecoverArguments};
 use crate::cluster_file::RecoveryTerms;
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
@@ -214,100 +212,4 @@ fn print_recovery(report: &RecoveryReport) -> Result<()> {
         .risks
         .iter()
         .try_for_each(|risk| print_line(format!("At risk: {risk}")))
-}
-
-pub async fn run_link_command(
-    Connected {
-        command,
-        connection,
-    }: Connected<LinkCommand>,
-) -> Result<()> {
-    let LinkCommand::Reconcile {
-        region,
-        peer,
-        dry_run,
-    } = command
-    else {
-        return reconcile_deliveries(&connection).await;
-    };
-    let report = connection
-        .create_client()?
-        .reconcile_link(region, peer, dry_run)
-        .await?;
-    if !report.was_halted {
-        return print_line(format!(
-            "No link between regions {region} and {peer} is halted."
-        ));
-    }
-    let rows = report.discrepancies.into_iter().map(|entry| {
-        [
-            format!("{}->{}", entry.from, entry.to),
-            entry.quantity,
-            entry.sources.to_string(),
-            entry.sinks.to_string(),
-        ]
-    });
-    print_table(
-        &["LINK", "QUANTITY", "SOURCE (DUPLICATED)", "SINK (LOST)"],
-        rows,
-    )?;
-    print_line(if report.is_applied {
-        "The discrepancies were logged and the links resumed."
-    } else {
-        DRY_RUN_NOTICE
-    })
-}
-
-async fn reconcile_deliveries(connection: &Connection) -> Result<()> {
-    let client = connection.create_client()?;
-    let reconciliation = client.reconcile_deliveries().await?;
-    let (surpluses, lost_totals) = (reconciliation.surpluses, reconciliation.lost_initial_totals);
-    let duplicated_totals = reconciliation.duplicated_initial_totals;
-    if surpluses.is_empty() && lost_totals.is_empty() && duplicated_totals.is_empty() {
-        print_line("No delivery was duplicated or lost.")?;
-        return settle_lost_offers(&client, connection).await;
-    }
-    for (quantity, total) in lost_totals {
-        print_line(format!(
-            "Logging a sink of {total} {quantity} for lost regions."
-        ))?;
-    }
-    for (quantity, total) in duplicated_totals {
-        print_line(format!(
-            "Raising the world's initial total by {total} {quantity} for duplicated regions. These units stay in the world."
-        ))?;
-    }
-    for (quantity, surplus) in surpluses {
-        let kind = if surplus.0 > 0 { "source" } else { "sink" };
-        print_line(format!(
-            "Logging a {kind} of {} {quantity}.",
-            surplus.0.unsigned_abs()
-        ))?;
-    }
-    print_line("Confirm it with `zinc-flux audit`, then run this command again to end lost offers.")
-}
-
-/// Only a balanced cut shows that an offer is nowhere.
-async fn settle_lost_offers(client: &Client, connection: &Connection) -> Result<()> {
-    let backup = match download_backup(&std::env::temp_dir(), connection).await {
-        Err(error) if matches!(error.downcast_ref(), Some(Failure::CheckFailed(_))) => {
-            return print_line(
-                "Once `zinc-flux audit` balances, run this command again to end lost offers.",
-            );
-        }
-        backup => backup.context("searching for lost offers")?,
-    };
-    for (region, lost) in SettledCut::list_lost_offers(&backup.decode_states()?, &backup.topology) {
-        let offer = LostOffer {
-            account: lost.account.0.into(),
-            offer: lost.offer.0.into(),
-            to_account: lost.to_account.0.into(),
-        };
-        client.settle_lost_offer(region.0, &offer).await?;
-        print_line(format!(
-            "Offer {} of account {} was lost, and has ended.",
-            lost.offer, lost.account
-        ))?;
-    }
-    Ok(())
 }

@@ -23,7 +23,7 @@ use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{
-    Directive, GroupReport, LeaderlessReplica, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
+    Directive, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
 };
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
@@ -329,28 +329,11 @@ impl Agent {
         groups.extend(context.replication.iter_groups());
         groups.sort_unstable();
         groups.dedup();
-        let has_recovered = LogId::count_lossy_recoveries(report.view_version.term) > 0;
-        if has_recovered {
-            let removed_regions = &self.cache.view.removals.regions;
-            report.seal_records = context.seal_records.list_unremoved(removed_regions);
-        }
         let queued_nodes = self.executor.collect_queued_nodes();
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
-            let (region, route) = (RegionId(group.0), context.replication.get_route(group));
-            if has_recovered && regions.holds_step(context, region) {
-                report.changed_regions.insert(region);
-                if route.is_some_and(|route| route.leader.is_none())
-                    && let Some(status) = regions.get_status(region)
-                {
-                    let replica = LeaderlessReplica {
-                        shape: status.build_shape(),
-                        step_version: status.step_version,
-                    };
-                    report.leaderless_regions.insert(region, replica);
-                }
-            }
+            let region = RegionId(group.0);
             let demotion = replica.as_ref().and_then(|replica| replica.demotion);
             report
                 .demotions
@@ -384,7 +367,6 @@ impl Agent {
                     status: regions.get_status(region).map(|mut status| {
                         let removed_regions = &self.cache.view.removals.regions;
                         status.inherited_regions.remove_all(removed_regions);
-                        status.undated_inheritances.remove_all(removed_regions);
                         status
                     }),
                     achieved_tick_hz: None,
@@ -427,7 +409,6 @@ impl Agent {
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
             has_empty_disk: self.empty_disk.is_set,
             membership_term: context.replication.get_membership_term(group),
-            removal: context.seal_records.find_removal(RegionId(group.0)),
             retained_log: context.replication.get_retained_log(group),
             replica,
         }

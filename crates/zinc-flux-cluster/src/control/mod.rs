@@ -349,10 +349,6 @@ impl Control {
                     .into(),
             )),
             Peer(PeerRequest::SyncDisk) => self.sync_waiters.begin_sync(context, reply_to),
-            Peer(PeerRequest::RecordSeal(region, removal)) => {
-                context.record_seal(region, removal);
-                self.sync_waiters.begin_sync(context, reply_to)
-            }
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(Box::new(self.agent.probe_replica(context, group))).into(),
             )),

@@ -313,7 +313,6 @@ fn plan_recovery(
         });
     } else {
         let nodes = choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast);
-        steps.extend(plan_seal_record(group, &nodes, broadcast));
         steps.extend(plan_recording(group, &survey, survivor.node));
         steps.extend(lagging_voter.map(|voter| plan_stranding(group, voter, &lost_nodes)));
         steps.push_back(RecoveryStep {
@@ -331,21 +330,6 @@ fn plan_recovery(
         report,
         last_log_id,
         steps,
-    })
-}
-
-/// Returns the step that copies the latest seal record of `group`, if any node has one, to its new
-/// `nodes`. Their leader then seals the region instead of serving beside its heir.
-fn plan_seal_record(
-    group: GroupId,
-    nodes: &[NodeId],
-    broadcast: &BroadcastResult,
-) -> Option<RecoveryStep> {
-    let removals = (broadcast.iter_probes()).filter_map(|(_, probe)| probe.removal);
-    let removal = removals.max_by_key(|removal| removal.version)?;
-    Some(RecoveryStep {
-        request: PeerRequest::RecordSeal(RegionId(group.0), removal),
-        recipients: nodes.to_vec(),
     })
 }
 

@@ -42,9 +42,6 @@ pub enum ControlRequest {
         /// Whether regions retain their state at the cut for `RegionRequest::ReadCutSnapshot`.
         retains_state: bool,
     },
-    /// Runs an audit, and logs what deliveries have duplicated or lost in a lossy recovery. Returns
-    /// that `Audit`.
-    ReconcileDeliveries,
     /// Returns `Audits`, oldest first: the 64 latest and one per hour for the 72 hours before.
     ListAudits {
         /// The number of latest records to return at most.
@@ -137,9 +134,8 @@ pub enum ControlRequest {
         /// Why the receiving node refuses the change.
         error: ControlError,
     },
-    /// Executes a request of the directory only at this revision, which changes with each request
-    /// that stores a key and with each leader. Otherwise it returns `Revision`. The revision of
-    /// `RecoverGroup` is the last entry of the replica that it keeps.
+    /// Executes `RecoverGroup` only at this revision, which is the last entry of the replica that it
+    /// keeps. Otherwise it returns `Revision`.
     Conditional(LogId, Box<ControlRequest>),
     /// Executes `ChangeTopology` or `RefuseTopologyChange`, and detects the use of its key for
     /// another change by this checksum of its source, which also exists if that cannot be decoded.
@@ -177,9 +173,6 @@ impl From<PeerResponse> for ControlResponse {
 impl ControlRequest {
     /// Returns whether the directory's leader serves the request, and not the receiving node.
     pub(crate) fn needs_directory(&self) -> bool {
-        if let Self::Conditional(_, request) = self {
-            return request.needs_directory();
-        }
         matches!(
             self,
             Self::GetCreationProgress
@@ -192,7 +185,6 @@ impl ControlRequest {
                 | Self::RefuseTopologyChange { .. }
                 | Self::GetCutRegions(_)
                 | Self::Audit { .. }
-                | Self::ReconcileDeliveries
                 | Self::ListAudits { .. }
                 | Self::SetMemberState { .. }
                 | Self::MoveRegion { .. }
@@ -210,7 +202,6 @@ impl ControlRequest {
             | Self::WithChecksum(_, request)
             | Self::WithKnownTerm(_, request) => request.get_timeout(),
             Self::Audit { .. }
-            | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
             | Self::BeginRestore(..)
             | Self::BeginSuccessor(..)

@@ -6,7 +6,6 @@ mod account;
 mod control;
 mod error;
 pub(crate) mod peer;
-mod reconcile;
 mod region;
 mod region_status;
 mod registry;
@@ -23,7 +22,6 @@ use zinc_flux_replication::{GroupId, NodeId};
 pub use account::*;
 pub use control::*;
 pub use error::*;
-pub use reconcile::*;
 pub use region::*;
 pub use region_status::*;
 pub use registry::*;
@@ -81,9 +79,7 @@ impl Request {
             ) => Self::Control(ControlRequest::Keyed(create_key(), request.into())),
             Self::Region(
                 region,
-                request @ (RegionRequest::SetTickRate(_)
-                | RegionRequest::ResumeTicks
-                | RegionRequest::SettleLostOffer(_)),
+                request @ (RegionRequest::SetTickRate(_) | RegionRequest::ResumeTicks),
             ) => Self::Region(region, RegionRequest::Keyed(create_key(), request.into())),
             _ => self,
         }

@@ -5,8 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::{RegionSet, RegionShape};
-use zinc_flux_ledger::{RegionId, Removal};
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, RetainedLogStatus};
 
 use super::region_status::RegionStatus;
@@ -81,8 +80,6 @@ pub(crate) enum PeerRequest {
         last_log_id: LogId,
         lost_nodes: Vec<NodeId>,
     },
-    /// Records that this removal has sealed the region. Returns `DiskSynced`.
-    RecordSeal(RegionId, Removal),
     /// Tells a node with a replica of one of the sender's groups that the sender is shutting down.
     AnnounceShutdown,
 }
@@ -127,13 +124,6 @@ pub struct NodeReport {
     pub(crate) lagging_groups: Vec<GroupId>,
     /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
     pub(crate) unhealthy_groups: Vec<GroupId>,
-    /// If the view follows a lossy recovery, the regions whose replica on this node holds a step of a
-    /// topology change, such as its activation.
-    pub(crate) changed_regions: RegionSet,
-    /// Those of `changed_regions` that have no leader. No other report would show their shape.
-    pub(crate) leaderless_regions: BTreeMap<RegionId, LeaderlessReplica>,
-    /// If the view follows a lossy recovery, the node's seal records of the regions that it has not as removed.
-    pub(crate) seal_records: BTreeMap<RegionId, Removal>,
     /// The members whose registration a lossy recovery of the directory has discarded.
     pub(crate) discarded_members: BTreeMap<NodeId, NodeDescriptor>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
@@ -150,14 +140,6 @@ pub struct NodeReport {
     pub(crate) promoting_groups: Vec<GroupId>,
     pub(crate) led_groups: Vec<GroupReport>,
     pub(crate) delays: NodeDelays,
-}
-
-/// What a replica without a leader knows of its region. It may be outdated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LeaderlessReplica {
-    pub shape: RegionShape,
-    /// The topology version of the latest step in its state, which is 0 before its activation.
-    pub step_version: u64,
 }
 
 /// A failed voter that is a learner until it catches up or is replaced.
@@ -226,8 +208,6 @@ pub struct ReplicaProbe {
     pub(crate) retained_log: Option<RetainedLogStatus>,
     /// See [`NodeReport::has_empty_disk`].
     pub(crate) has_empty_disk: bool,
-    /// The latest removal that has sealed a region with the group's ID, if the node has recorded one.
-    pub(crate) removal: Option<Removal>,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 

@@ -7,17 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::audit::{CutReport, LostTotal};
+use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandError, CommandKey,
     CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
-    HistoryReceipts, KnownAccount, LostOffer, MergePayload, Occupancy, QuantityDefinition,
-    QuantityId, RegionId, RegionPhase, Removal, StateEntry, TickRate, TopologyStep,
+    HistoryReceipts, KnownAccount, MergePayload, Occupancy, QuantityDefinition, QuantityId,
+    RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
 };
-use zinc_flux_replication::LogId;
 
-use super::reconcile::{LinkVersion, ReconcileReply, ReconcileStep, ReconciliationReport};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
 use crate::admission::{REQUEST_COST, estimate_command_cost};
@@ -92,15 +90,6 @@ pub enum RegionRequest {
     SetTickRate(TickRate),
     /// Lets a region tick again after repeated physics failures paused it. Returns `Committed`.
     ResumeTicks,
-    /// Resumes the halted links of the border with `peer`. Returns `Reconciliation`.
-    ReconcileLink {
-        /// The region on the other side of the border.
-        peer: RegionId,
-        /// Whether to return the report without changing anything.
-        is_dry_run: bool,
-    },
-    /// Ends an offer that a lossy recovery has lost, wherever its account is. Returns `Committed`.
-    SettleLostOffer(LostOffer),
     /// Returns `Cut`: the region's totals at the cut of an audit.
     ReadCut {
         /// The epoch of the cut.
@@ -119,13 +108,9 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
-    /// Executes `SetTickRate`, `ResumeTicks` or `SettleLostOffer` at most once per key, which a retry
-    /// repeats. The key is retained like that of a command.
+    /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats.
+    /// The key is retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
-    /// Executes the request only at this revision, which changes with each `Keyed` request and each
-    /// leader. Otherwise it returns `Revision`. The revision of `ReconcileLink` is that of the border,
-    /// which changes with each step of a reconciliation.
-    Conditional(LogId, Box<RegionRequest>),
 }
 
 /// A request that only the control plane or a coordinator may send to a region.
@@ -137,7 +122,7 @@ pub(crate) enum RegionPeerRequest {
     ListAccounts(ListRequest),
     /// Drops the forwarding records of these accounts and versions. Returns `Committed`.
     DropDepartures(Vec<(AccountId, u64)>),
-    /// Logs that the registry knows of this many lossy recoveries. Returns `Committed`.
+    /// Logs that the registry knows of this many lossy recoveries of earlier releases. Returns `Committed`.
     ConfirmRecovery(u64),
     /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
     /// the quantities that the region lacks. Returns `Committed`.
@@ -149,17 +134,8 @@ pub(crate) enum RegionPeerRequest {
     TakeCut(CutMarker, u64),
     /// Returns `Receipt`.
     Deliver(DeliveryBatch),
-    /// Logs the delivery surpluses and lost totals of the audit at an epoch. Returns `Committed`.
-    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>, Vec<(QuantityId, LostTotal)>),
     /// Returns `Cut` for the current state. These form a cut only before the world runs.
     ReadInitialCut,
-    /// Returns `Quantities`.
-    ReadQuantities,
-    /// A step of `ReconcileLink` that reads the border with the given region. Returns
-    /// `ReconcileReply`.
-    InspectBorder(RegionId, ReconcileStep),
-    /// A step of `ReconcileLink` that writes. It fails unless the link has the given generation.
-    ReconcileBorder(RegionId, ReconcileStep, LinkVersion),
     /// Returns `LinkSequences`, or `SkippedAccounts` if there are any.
     ExecuteStep(Box<TopologyStep>),
     /// Returns `MergePayload`, if the region is sealed.
@@ -215,7 +191,9 @@ impl AnyRegionRequest {
     pub(crate) fn is_served_in(&self, phase: RegionPhase) -> bool {
         match self {
             Self::Peer(RegionPeerRequest::ExecuteStep(_)) => true,
-            Self::Peer(RegionPeerRequest::ReadMergePayload) => phase == RegionPhase::Sealed,
+            Self::Peer(RegionPeerRequest::ReadMergePayload) => {
+                matches!(phase, RegionPhase::Stopped | RegionPhase::Sealed)
+            }
             _ if matches!(phase, RegionPhase::Staged { .. }) => false,
             Self::Peer(RegionPeerRequest::ListAccounts(_) | RegionPeerRequest::ReadOccupancy) => {
                 true
@@ -263,21 +241,12 @@ impl RegionRequest {
         (quantities.iter().flatten().copied()).find(|id| usize::from(id.0) >= quantity_count)
     }
 
-    /// Returns whether this is `ReconcileLink`, which the receiving node coordinates.
-    pub(crate) fn is_reconciliation(&self) -> bool {
-        match self {
-            Self::Conditional(_, request) => matches!(**request, Self::ReconcileLink { .. }),
-            _ => matches!(self, Self::ReconcileLink { .. }),
-        }
-    }
-
     /// Returns how long the origin waits for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
-            Self::ReadCutSnapshot { .. }
-            | Self::ReadCutSnapshotPart { .. }
-            | Self::ReconcileLink { .. } => Duration::from_secs(30),
-            Self::Conditional(_, request) => request.get_timeout(),
+            Self::ReadCutSnapshot { .. } | Self::ReadCutSnapshotPart { .. } => {
+                Duration::from_secs(30)
+            }
             _ => Duration::from_secs(5),
         }
     }
@@ -315,14 +284,8 @@ pub enum RegionResponse {
     Status(RegionStatus),
     /// The change is committed.
     Committed,
-    /// What a reconciliation changed or would change.
-    Reconciliation(ReconciliationReport),
-    /// The result of one step of a reconciliation.
-    #[doc(hidden)]
-    ReconcileReply(Box<ReconcileReply>),
-    /// The region's totals at a cut, the ID of its border with each neighbor then, and the number of
-    /// its lossy recoveries until now.
-    Cut(Box<CutReport>, Vec<(RegionId, u64)>, u64),
+    /// The region's totals at a cut, and the ID of its border with each neighbor then.
+    Cut(Box<CutReport>, Vec<(RegionId, u64)>),
     /// The output of `RegionState::encode_snapshot` at a cut.
     Snapshot(Bytes),
     /// Each neighbor with the ID of their border, and the sequence numbers sent to it and applied from it.
@@ -331,30 +294,15 @@ pub enum RegionResponse {
     /// The imported accounts whose ID was in use.
     #[doc(hidden)]
     SkippedAccounts(Vec<AccountId>),
-    /// The region's quantities, each with its default escrow bound.
-    #[doc(hidden)]
-    Quantities(Vec<(QuantityDefinition, u64)>),
     /// What a sealed region gives to its heir, the regions that it has inherited, their feeds and their receipts.
-    /// Also whether it has had a lossy recovery that the account registry may not know of.
     #[doc(hidden)]
-    MergePayload(
-        Box<MergePayload>,
-        RegionSet,
-        FrozenFeeds,
-        HistoryReceipts,
-        bool,
-    ),
-    /// The sizes of the region's contents, the removal that has sealed it, and its number of lossy recoveries.
+    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
+    /// The sizes of the region's contents.
     #[doc(hidden)]
-    Occupancy(Occupancy, Option<Removal>, u64),
-    /// The region's revision, which differs from that of a `Conditional` request.
-    Revision(LogId),
+    Occupancy(Occupancy),
     /// The heir has not inherited the region, and ignores `Inherit` up to this step index.
     #[doc(hidden)]
     InheritanceExcluded(u32),
-    /// The region has added no link, because it still has an earlier one to this region.
-    #[doc(hidden)]
-    StaleLink(RegionId),
 }
 
 /// The committed values of consecutive cells.

@@ -1,10 +1,9 @@
 //! What operators and the directory see of one region.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::{BorderShape, RegionSet, RegionShape};
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, FrequentCheckpoint, QuantityId, Refusal, RegionId, RegionPhase, TickRate,
 };
@@ -41,20 +40,14 @@ pub struct RegionStatus {
     pub is_paused: bool,
     /// Only an active region is expected to tick.
     pub phase: RegionPhase,
-    /// Whether a restore or a lossy recovery has discarded a part of the region's history.
+    /// Whether a restore has discarded a part of the region's history.
     pub has_discarded_history: bool,
     /// The topology version of the latest step that the region has executed.
     pub step_version: u64,
     /// The index of that step within its change.
     pub step_index: u32,
-    /// The heir for which the region is sealed, unless format 2 has sealed it.
-    pub heir: Option<RegionId>,
-    /// All borders, unless `step_version` is 0.
-    pub changed_borders: BTreeMap<RegionId, BorderShape>,
     /// The removed regions that this one has inherited. A report omits those that its view has as removed.
     pub inherited_regions: RegionSet,
-    /// Those of `inherited_regions` whose inheritance may precede a restore.
-    pub undated_inheritances: RegionSet,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.
@@ -74,16 +67,6 @@ pub struct CommandOverload {
     pub heaviest_callers: Vec<(String, u32)>,
 }
 
-impl RegionStatus {
-    /// Returns the shape of a region that has executed a step.
-    pub(crate) fn build_shape(&self) -> RegionShape {
-        RegionShape {
-            cell_count: self.cell_count,
-            borders: self.changed_borders.clone(),
-        }
-    }
-}
-
 /// A border whose transfers are limited or stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DegradedLink {
@@ -91,7 +74,7 @@ pub struct DegradedLink {
     pub peer: RegionId,
     /// The quantities whose escrow bound refused outflow in the latest tick.
     pub throttled_quantities: Vec<QuantityId>,
-    /// Whether the border is halted until an operator reconciles it.
+    /// Whether the border is halted, which only a salvage ends.
     pub is_halted: bool,
     /// The cell and quantity that the inbound frame would overflow.
     pub overflowing_cell: Option<(u32, QuantityId)>,

@@ -1,6 +1,5 @@
 //! The messages of the account registry, and the state of its shards as operators see it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -63,8 +62,6 @@ impl std::fmt::Display for ShardId {
 pub struct ShardStatus {
     /// Whether the shard has read every region since its last reset. Until then it answers nothing.
     pub is_complete: bool,
-    /// The log entry of that reset.
-    pub reset_id: Option<LogId>,
     /// Some of the regions that have not answered the current scan.
     pub silent_regions: Vec<RegionId>,
     /// The number of IDs, claimed but unused ones included.
@@ -123,8 +120,6 @@ pub(crate) enum ShardRequest {
     Rebuild(AccountId, RegistryEntry),
     /// Reads the regions again to update the duplicates, and keeps answering meanwhile.
     Rescan,
-    /// Like `Reset(None)`, except in a shard whose latest reset is the one listed for it.
-    ResetIfChanged(BTreeMap<ShardId, LogId>),
 }
 
 /// A shard's answer for one account.

@@ -8,9 +8,7 @@ use zinc_flux_replication::{GroupEvent, GroupId};
 
 use super::NodeCore;
 use crate::error::FatalError;
-use crate::message::{
-    AnyRegionRequest, AnyRequest, RegionRequest, RequestId, RequestResult, ShardId,
-};
+use crate::message::{AnyRequest, RequestId, RequestResult, ShardId};
 use crate::request::{InboundRequest, Requester};
 
 impl NodeCore {
@@ -139,30 +137,6 @@ impl NodeCore {
             return Ok(());
         }
         match request {
-            AnyRequest::Region(
-                region,
-                AnyRegionRequest::Public(RegionRequest::ReconcileLink { peer, is_dry_run }),
-            ) => {
-                self.reconciler.begin_reconciliation(
-                    context,
-                    reply_to,
-                    [region, peer],
-                    is_dry_run,
-                    None,
-                );
-            }
-            AnyRequest::Region(
-                region,
-                AnyRegionRequest::Public(RegionRequest::Conditional(revision, ref request)),
-            ) if let RegionRequest::ReconcileLink { peer, is_dry_run } = **request => {
-                self.reconciler.begin_reconciliation(
-                    context,
-                    reply_to,
-                    [region, peer],
-                    is_dry_run,
-                    Some(revision),
-                );
-            }
             AnyRequest::Region(region, request) => {
                 regions.handle_request(context, reply_to, region, request)?
             }
@@ -192,8 +166,10 @@ impl NodeCore {
             Requester::DepartureReporter => {
                 (self.regions.departure_reporter).handle_response(context, id, &result)
             }
+            Requester::RecoveryReporter => {
+                (self.regions.recovery_reporter).handle_response(id, &result)
+            }
             Requester::Shard(shard) => self.shards.handle_response(context, shard, id, result),
-            Requester::Reconciler => self.reconciler.handle_response(context, id, result),
         }
     }
 }

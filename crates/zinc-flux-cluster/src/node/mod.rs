@@ -23,14 +23,14 @@ use crate::config::{CoreConfig, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
 use crate::error::{FatalError, PacketError};
+use crate::legacy::SealRecords;
 use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
-use crate::region::{Reconciler, RegionHost, SnapshotJob};
+use crate::region::{RegionHost, SnapshotJob};
 use crate::registry::{AccountLocator, ShardHost};
 use crate::relay::Relay;
 use crate::request::OutboundRequests;
-use crate::seal_records::SealRecords;
 
 /// A whole node, without I/O.
 ///
@@ -43,7 +43,6 @@ pub struct NodeCore {
     pub(crate) control: Control,
     shards: ShardHost,
     account_locator: AccountLocator,
-    reconciler: Reconciler,
     deferred_requests: submission::DeferredRequests,
     responses: VecDeque<(RequestId, RequestResult)>,
     shutdown_deadline: Option<Duration>,
@@ -94,7 +93,6 @@ impl NodeCore {
             context,
             shards: ShardHost::default(),
             account_locator: AccountLocator::default(),
-            reconciler: Reconciler::default(),
             deferred_requests: Default::default(),
             responses: VecDeque::new(),
             shutdown_deadline: None,

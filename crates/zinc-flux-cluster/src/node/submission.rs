@@ -33,9 +33,7 @@ pub(super) struct DeferredRequests {
 
 fn is_token_change(request: &ControlRequest) -> bool {
     match request {
-        ControlRequest::Keyed(_, request) | ControlRequest::Conditional(_, request) => {
-            is_token_change(request)
-        }
+        ControlRequest::Keyed(_, request) => is_token_change(request),
         _ => matches!(
             request,
             ControlRequest::CreateToken(_) | ControlRequest::RevokeToken(_)
@@ -137,9 +135,6 @@ impl NodeCore {
             return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
         }
         let (destination, timeout) = match &request {
-            Request::Region(_, request) if request.is_reconciliation() => {
-                (Destination::Local, request.get_timeout())
-            }
             Request::Region(_, RegionRequest::ReadAccount(_))
             | Request::LocateAccount { .. }
             | Request::ScanRegistry { .. } => (Destination::Local, LOCATOR_TIMEOUT),

@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::delay_meter::{DelayMeters, NodeDelays};
 use crate::error::{FatalError, PacketError};
 use crate::event::{CommitId, HostEventKind};
+use crate::legacy::RecoveryReporter;
 use crate::local_regions::LocalRegions;
 use crate::message::{
     AnyRegionRequest, RegionPeerRequest, RegionStatus, RequestId, RequestResult, get_group_id,
@@ -46,6 +47,7 @@ pub(crate) struct RegionHost {
     pub delay_meters: DelayMeters,
     pub(crate) frame_clock: FrameClock,
     pub(crate) departure_reporter: DepartureReporter,
+    pub(crate) recovery_reporter: RecoveryReporter,
     large_regions: LargeRegions,
     /// Stored histories whose replica has not been loaded yet.
     recovered_failures: BTreeMap<RegionId, FailureHistory>,
@@ -313,7 +315,7 @@ impl RegionHost {
             }
             (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
                 replica.elected_term = Some(term);
-                (self.departure_reporter).observe_leadership(&replica.state, term);
+                (self.recovery_reporter).observe_leadership(&replica.state, term);
             }
             (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
             (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
@@ -542,8 +544,9 @@ impl RegionHost {
     /// Reports to the account registry, if that is due.
     pub fn report_departures(&mut self, context: &mut Context) {
         let leaders = (self.replicas.iter())
-            .filter_map(|replica| Some((&replica.state, replica.leadership.as_ref()?.term)));
+            .filter_map(|replica| replica.leadership.as_ref().map(|_| &replica.state));
         self.departure_reporter.send_reports(context, leaders);
+        self.recovery_reporter.send_requests(context);
     }
 
     /// Hands `region` over to `successor`, or to any ready replica. It does nothing unless this
@@ -648,10 +651,6 @@ impl LocalRegions for RegionHost {
             Some(leadership) => leadership.get_status(&replica.state),
             None => RegionStatus::from_follower(&replica.state),
         })
-    }
-
-    fn holds_step(&self, context: &Context, region: RegionId) -> bool {
-        (self.replicas.get(region)).is_some_and(|replica| replica.holds_step(context))
     }
 
     fn build_recovery_record(&self, region: RegionId) -> Option<Bytes> {

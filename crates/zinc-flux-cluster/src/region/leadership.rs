@@ -20,7 +20,6 @@ use super::commit_queue::{
 use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::handover::Handover;
 use super::reads::{ReadQueue, evaluate_read, needs_confirmation};
-use super::reseal::reseal_region;
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
@@ -31,6 +30,7 @@ use super::writes::{
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
+use crate::legacy::{count_lossy_recoveries, has_unfinished_recovery};
 use crate::message::{
     AnyRegionRequest, ChangeCursor, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest,
     RegionResponse, RegionStatus, RequestError, Response, TraceRequest, get_group_id,
@@ -46,8 +46,6 @@ const MAX_TICK_LATENESS: Duration = Duration::from_millis(100);
 pub(super) struct Leadership {
     region: RegionId,
     pub term: u64,
-    /// The term, and the number of `Keyed` requests that this leader has received.
-    pub revision: LogId,
     /// The speculative state, or `None` while it is checked out for a tick.
     pub leader: Option<Box<RegionLeader>>,
     /// Whether the replica has advanced during the open tick, and so may have postponed work.
@@ -80,21 +78,18 @@ impl Leadership {
             clock.compute_median_range_ms(context.now, &context.peer_clocks, &context.replication);
         let mut leader = Box::new(RegionLeader::new(state, config));
         leader.continue_history(HistoryContext {
-            recovery_count: LogId::count_lossy_recoveries(term),
+            recovery_count: count_lossy_recoveries(term),
             is_unreplicated: context.config.seed_peers.is_empty(),
             unix_time: Duration::from_millis(*time_range_ms.end()),
             random_bits: context.random.u64(..),
         });
         leader.set_time_range(context.now.monotonic, time_range_ms);
-        if LogId::count_lossy_recoveries(term) > state.get_reported_recovery_count()
-            && let Some(removal) = context.seal_records.find_removal(state.get_id())
-        {
-            reseal_region(&mut leader, removal);
+        if has_unfinished_recovery(state, term) {
+            context.seal_records.stop_sealed_region(&mut leader);
         }
         Self {
             region: state.get_id(),
             term,
-            revision: LogId { term, index: 0 },
             leader: Some(leader),
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
@@ -341,12 +336,9 @@ impl Leadership {
             self.writes.settled_epoch = Some(settled_epoch);
         }
         let result = match request {
-            Peer(RegionPeerRequest::ReadInitialCut | RegionPeerRequest::ReadQuantities) => {
-                unreachable!("the replica answers these without its leadership")
+            Peer(RegionPeerRequest::ReadInitialCut) => {
+                unreachable!("the replica answers this without its leadership")
             }
-            Public(RegionRequest::Conditional(..)) => Err(RequestError::Invalid(
-                "`Conditional` cannot be nested".to_owned(),
-            )),
             Peer(RegionPeerRequest::Deliver(ref batch)) => {
                 self.writes.marker_gate.observe_marker(batch.marker);
                 self.writes.queue.push(context, reply_to, request)
@@ -407,8 +399,7 @@ impl Leadership {
                 | RegionRequest::ReadFeed { .. },
             )
             | Peer(
-                RegionPeerRequest::InspectBorder(..)
-                | RegionPeerRequest::ReadFrozenFeed(..)
+                RegionPeerRequest::ReadFrozenFeed(..)
                 | RegionPeerRequest::ReadOccupancy
                 | RegionPeerRequest::TraceAccount(TraceRequest {
                     revoked_grant: None,
@@ -420,9 +411,7 @@ impl Leadership {
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
-                | RegionRequest::SettleLostOffer(_)
-                | RegionRequest::Keyed(..)
-                | RegionRequest::ReconcileLink { .. },
+                | RegionRequest::Keyed(..),
             )
             | Peer(
                 RegionPeerRequest::ExecuteCommands(_)
@@ -432,9 +421,7 @@ impl Leadership {
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)
-                | RegionPeerRequest::ConfirmRecovery(_)
-                | RegionPeerRequest::ReconcileDeliveries(..)
-                | RegionPeerRequest::ReconcileBorder(..),
+                | RegionPeerRequest::ConfirmRecovery(_),
             ) => self.writes.queue.push(context, reply_to, request),
         };
         if let Err(error) = result {
@@ -527,7 +514,7 @@ impl Leadership {
                 Ok(RegionResponse::Status(self.get_status(state)))
             }
             DeferredResponse::Read(request) => {
-                evaluate_read(&self.exchange, state, self.revision.term, request)
+                evaluate_read(&self.exchange, state, self.term, request)
             }
         };
         context.respond(reply_to, result.map(Response::Region));

@@ -24,10 +24,8 @@ mod message_router;
 mod overload_meter;
 mod prefetch;
 mod reads;
-mod reconcile;
 mod replica;
 mod replica_set;
-mod reseal;
 mod snapshot_jobs;
 mod status;
 mod takeover;
@@ -38,6 +36,5 @@ mod write_queue;
 mod writes;
 
 pub(crate) use self::host::RegionHost;
-pub(crate) use self::reconcile::Reconciler;
 pub use self::snapshot_jobs::SnapshotJob;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};

@@ -5,12 +5,15 @@
 
 use std::collections::VecDeque;
 
-use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionId, RegionState};
-use zinc_flux_replication::{GroupId, LogId};
+use zinc_flux_ledger::{
+    Account, AccountTrace, LinkExchange, QuantityId, RegionId, RegionPhase, RegionState,
+};
+use zinc_flux_replication::GroupId;
 
 use super::cell_reads::select_quantities;
 use super::commit_queue::DeferredResponse;
 use crate::context::Context;
+use crate::legacy::has_unfinished_recovery;
 use crate::message::{
     AnyRegionRequest, CellSample, ChangeCursor, ChangeSet, ControlError, MAX_BATCH_ACCOUNT_COUNT,
     MAX_FEED_PAGE_ENTRY_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
@@ -60,7 +63,7 @@ impl ReadQueue {
 }
 
 pub(super) fn evaluate_read(
-    exchange: &LinkExchange,
+    _exchange: &LinkExchange,
     state: &RegionState,
     term: u64,
     request: AnyRegionRequest,
@@ -69,10 +72,6 @@ pub(super) fn evaluate_read(
         AnyRegionRequest::Public(request) => request,
         AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker, _)) => {
             return read_cut(state, marker.epoch);
-        }
-        AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {
-            let reply = step.evaluate_read(exchange, state, term, peer)?;
-            return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
             return Ok(RegionResponse::Trace(trace_account(state, request)));
@@ -88,13 +87,7 @@ pub(super) fn evaluate_read(
             ));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
-            return Ok(RegionResponse::MergePayload(
-                state.build_merge_payload().into(),
-                state.list_inherited_regions(),
-                state.freeze_feeds(),
-                state.get_history_receipts().clone(),
-                LogId::count_lossy_recoveries(term) > state.get_reported_recovery_count(),
-            ));
+            return read_merge_payload(state, term);
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {
             let heir = Some(state.get_id());
@@ -102,11 +95,7 @@ pub(super) fn evaluate_read(
                 .ok_or(RequestError::RegionRemoved { region, heir });
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadOccupancy) => {
-            return Ok(RegionResponse::Occupancy(
-                state.measure_occupancy(),
-                state.get_removal(),
-                LogId::count_lossy_recoveries(term),
-            ));
+            return Ok(RegionResponse::Occupancy(state.measure_occupancy()));
         }
         AnyRegionRequest::Peer(request) => {
             return Err(RequestError::Invalid(format!("{request:?} is not a read")));
@@ -171,6 +160,25 @@ fn read_frozen_feed(
     }
 }
 
+fn read_merge_payload(state: &RegionState, term: u64) -> Result<RegionResponse, RequestError> {
+    // The heir may hold the contents from before that recovery.
+    if has_unfinished_recovery(state, term) {
+        return Err(RequestError::Invalid(
+            "it has not finished a lossy recovery of an earlier release; run `zinc-flux salvage --dry-run`"
+                .to_owned(),
+        ));
+    }
+    if state.get_phase() != RegionPhase::Sealed {
+        return Err(RequestError::NotLeader);
+    }
+    Ok(RegionResponse::MergePayload(
+        state.build_merge_payload().into(),
+        state.list_inherited_regions(),
+        state.freeze_feeds(),
+        state.get_history_receipts().clone(),
+    ))
+}
+
 fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestError> {
     let region = state.get_id();
     if !(1..=state.get_epoch()).contains(&epoch) {
@@ -181,7 +189,6 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
     Ok(RegionResponse::Cut(
         Box::new(cut.report.clone()),
         cut.border_ids.clone(),
-        state.get_recovery_count(),
     ))
 }
 

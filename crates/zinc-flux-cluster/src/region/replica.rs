@@ -195,23 +195,6 @@ impl Replica {
         Ok(byte_count)
     }
 
-    /// Returns whether the region has executed a step. A staged one also counts an activation that only
-    /// its log holds, because the other replicas may have committed that and served.
-    pub fn holds_step(&self, context: &Context) -> bool {
-        if !matches!(self.state.get_phase(), RegionPhase::Staged { .. }) {
-            return self.state.get_step_version() > 0;
-        }
-        let Some(mut state) = self.get_current_state() else {
-            return true;
-        };
-        let group = get_group_id(state.get_id());
-        let mut entries = context.replication.iter_undelivered_entries(group);
-        state.get_step_version() > 0
-            || entries.any(|(index, record)| {
-                state.to_mut().apply_record(index, record).is_err() || state.get_step_version() > 0
-            })
-    }
-
     /// Returns the state with its backlog, or `None` if a record of that is invalid.
     pub fn get_current_state(&self) -> Option<Cow<'_, RegionState>> {
         self.backlog.apply_to_copy(&self.state)
@@ -222,10 +205,12 @@ impl Replica {
         context: &mut Context,
         shared: &mut SharedResources,
         reply_to: ReplyTo,
-        mut request: AnyRegionRequest,
+        request: AnyRegionRequest,
     ) {
         let region = self.state.get_id();
-        if let Some(response) = self.read_without_leadership(&request) {
+        if let AnyRegionRequest::Peer(RegionPeerRequest::ReadInitialCut) = request {
+            // Any committed state satisfies this request, and no border has been replaced yet.
+            let response = RegionResponse::Cut(self.state.build_cut_report().into(), Vec::new());
             return context.respond(reply_to, Ok(Response::Region(response)));
         }
         // The origin's view has each quantity of a read, so the region will add a missing one.
@@ -235,19 +220,6 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
-        if let AnyRegionRequest::Public(RegionRequest::Conditional(expected_revision, change)) =
-            request
-        {
-            let revision = leadership.revision;
-            if expected_revision != revision {
-                let response = Response::Region(RegionResponse::Revision(revision));
-                return context.respond(reply_to, Ok(response));
-            }
-            request = AnyRegionRequest::Public(*change);
-        }
-        if let AnyRegionRequest::Public(RegionRequest::Keyed(..)) = request {
-            leadership.revision.index += 1;
-        }
         if let AnyRegionRequest::Public(RegionRequest::Keyed(key, change)) = &request
             && matches!(**change, RegionRequest::ResumeTicks)
             && self.state.is_new_key(*key)
@@ -262,24 +234,6 @@ impl Replica {
             reply_to,
             request,
         );
-    }
-
-    /// Answers the directory's requests that any committed state satisfies.
-    fn read_without_leadership(&self, request: &AnyRegionRequest) -> Option<RegionResponse> {
-        match request {
-            AnyRegionRequest::Peer(RegionPeerRequest::ReadInitialCut) => {
-                // No border has been replaced yet, and nothing is reconciled with this cut.
-                Some(RegionResponse::Cut(
-                    self.state.build_cut_report().into(),
-                    Vec::new(),
-                    0,
-                ))
-            }
-            AnyRegionRequest::Peer(RegionPeerRequest::ReadQuantities) => {
-                Some(RegionResponse::Quantities(self.state.list_registry()))
-            }
-            _ => None,
-        }
     }
 
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {

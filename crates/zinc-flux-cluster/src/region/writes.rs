@@ -108,7 +108,7 @@ impl WriteExecutor {
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
             let is_resent = context.inbound_requests.is_resent(reply_to);
             let (cost, record_bytes) = (request.estimate_cost(), leader.get_open_record_bytes());
-            let response = execute_write(leader, state, request, unix_time_ms, is_resent);
+            let response = execute_write(leader, request, unix_time_ms, is_resent);
             // Only the record shows the size of read values, carried accounts and deliveries.
             let cost = cost + leader.get_open_record_bytes().saturating_sub(record_bytes);
             context.slices.charge_cost(cost - cost / 4);
@@ -202,7 +202,6 @@ fn is_imminent(context: &Context, tick_time: Duration) -> bool {
 
 fn execute_write(
     leader: &mut RegionLeader,
-    state: &RegionState,
     request: AnyRegionRequest,
     unix_time_ms: u64,
     is_resent: bool,
@@ -229,9 +228,6 @@ fn execute_write(
             let results = leader.execute_batch(&commands, unix_time_ms, is_resent);
             return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }
-        Peer(RegionPeerRequest::ReconcileDeliveries(epoch, surpluses, lost_totals)) => {
-            leader.reconcile_deliveries(epoch, &surpluses, &lost_totals)
-        }
         Peer(RegionPeerRequest::Deliver(batch)) => {
             let receipt = leader.receive_deliveries(&batch);
             return Ok(DeferredResponse::Ready(RegionResponse::Receipt(receipt)));
@@ -239,9 +235,6 @@ fn execute_write(
         Peer(RegionPeerRequest::TakeCut(marker, _)) => {
             leader.append_marker(marker);
             return Ok(DeferredResponse::Read(request));
-        }
-        Peer(RegionPeerRequest::ReconcileBorder(peer, step, version)) => {
-            return step.execute_write(leader, state, peer, version);
         }
         Public(RegionRequest::ClaimAccounts(ids)) => {
             let statuses = ids.into_iter().map(|id| leader.get_claim_status(id));
@@ -252,7 +245,6 @@ fn execute_write(
         Peer(RegionPeerRequest::TraceAccount(_) | RegionPeerRequest::ListAccounts(_)) => {
             return Ok(DeferredResponse::Read(request));
         }
-        Public(RegionRequest::SettleLostOffer(offer)) => leader.settle_lost_offer(offer),
         Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
         Peer(RegionPeerRequest::ConfirmRecovery(count)) => {
             leader.set_reported_recovery_count(count)
@@ -286,9 +278,6 @@ fn execute_keyed_change(
         RegionRequest::ResumeTicks => {
             leader.store_request_key(key, &None::<TickRate>, unix_time_ms)
         }
-        RegionRequest::SettleLostOffer(offer) => {
-            leader.store_request_key(key, &(None::<TickRate>, offer), unix_time_ms)
-        }
         _ => {
             let message = "the request inside `Keyed` takes no key";
             return Err(ControlError::Invalid(message.to_owned()));
@@ -303,10 +292,8 @@ fn execute_keyed_change(
         // The error is not stored, so another copy of the request may still be executed.
         _ => ControlError::Unavailable(error.to_string()),
     })?;
-    match *change {
-        RegionRequest::SetTickRate(tick_rate) if is_new => leader.set_tick_rate(tick_rate),
-        RegionRequest::SettleLostOffer(offer) if is_new => leader.settle_lost_offer(offer),
-        _ => {}
+    if is_new && let RegionRequest::SetTickRate(tick_rate) = *change {
+        leader.set_tick_rate(tick_rate);
     }
     Ok(())
 }
@@ -323,7 +310,6 @@ fn execute_step(
         Err(StepError::InheritanceExcluded(_, step_index)) => {
             Ok(RegionResponse::InheritanceExcluded(step_index))
         }
-        Err(StepError::StaleLink(peer)) => Ok(RegionResponse::StaleLink(peer)),
         Err(StepError::AbandonedAttempt) => Err(RequestError::NotLeader),
         Err(error) => Err(RequestError::from_invalid(error)),
     }

@@ -155,9 +155,6 @@ impl ShardLeader {
             }
             ShardRequest::Rebuild(account, entry) => ShardCommand::Rebuild(account, entry),
             ShardRequest::Reset(condition) => ShardCommand::Reset(condition),
-            ShardRequest::ResetIfChanged(reset_ids) => {
-                ShardCommand::ResetIfChanged(reset_ids.get(&self.shard).copied())
-            }
         };
         match self.propose_command(context, &command) {
             Some(id) => _ = self.writers.insert(id, reply_to),
@@ -289,7 +286,6 @@ impl ShardLeader {
         };
         ShardStatus {
             is_complete: self.is_complete(state),
-            reset_id: self.reset_id,
             silent_regions: silent_regions.copied().take(MAX_SAMPLE_COUNT).collect(),
             entry_count: state.count_entries() as u64,
             is_full: state.is_full(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{AccountId, AccountPointer, CutMarker};
 use zinc_flux_replication::{LogId, encode_value};
 
+use crate::legacy::count_lossy_recoveries;
 use crate::message::{Claim, RegistryEntry, ShardAnswer};
 
 /// A shard with this many entries grants no new ID.
@@ -77,7 +78,7 @@ pub(super) enum ShardCommand {
         reset_id: LogId,
         accounts: Vec<AccountId>,
     },
-    /// Like `Reset(None)`, unless this is the latest reset.
+    /// Like `Reset(None)`, unless this is the latest reset. Only logs of format 3 contain it.
     ResetIfChanged(Option<LogId>),
 }
 
@@ -106,7 +107,7 @@ impl ShardState {
     pub fn find_valid_reset(&self, term: u64) -> Option<LogId> {
         self.reset_id.filter(|id| {
             self.trailer.is_initialized
-                && LogId::count_lossy_recoveries(id.term) == LogId::count_lossy_recoveries(term)
+                && count_lossy_recoveries(id.term) == count_lossy_recoveries(term)
         })
     }
 

@@ -9,9 +9,7 @@ use zinc_flux_cluster::{
     Request, RequestId, RequestResult,
 };
 use zinc_flux_ledger::{Flux, QuantityId, RegionId, WorldId};
-use zinc_flux_storage::{
-    Recovered, SimulatedFileSystem, StorageConfig, Wal, WalWriter, WriteBatch,
-};
+use zinc_flux_storage::{Recovered, SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
 
 const STEP_DURATION: Duration = Duration::from_millis(1);
 const WORLD_ID: u128 = 7;
@@ -197,15 +195,6 @@ impl TestCluster {
         zinc_flux_storage::open(disk, StorageConfig::new(WORLD_ID, node))
             .unwrap()
             .2
-    }
-
-    /// Lets `edit_log` write to the log of the stopped `node`, given what that has stored.
-    pub fn edit_disk(&self, node: u32, edit_log: impl FnOnce(&mut Wal, Recovered)) {
-        let disk = Arc::new(self.nodes[node as usize].disk.clone());
-        let (mut wal, mut writer, recovered) =
-            zinc_flux_storage::open(disk, StorageConfig::new(WORLD_ID, node)).unwrap();
-        edit_log(&mut wal, recovered);
-        writer.write_batch(&mut wal.take_batch().unwrap()).unwrap();
     }
 
     /// Stops `node` without closing its connections.

@@ -9,7 +9,7 @@ mod retained_logs;
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, RecoveryReport};
-use zinc_flux_cluster::{GroupId, NodeId, ShardId};
+use zinc_flux_cluster::{GroupId, NodeId};
 use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
@@ -104,31 +104,6 @@ fn releases_a_rejoin_that_waits_for_a_lost_node() {
     cluster.wait_for_ticks(5);
     recover_group(&mut cluster, 2, GroupId::DIRECTORY, false);
     cluster.assert_balanced(2);
-}
-
-#[test]
-fn restarts_regions_and_the_directory_from_one_replica() {
-    let mut cluster = start_world(5, 1);
-    cluster.assert_balanced(0);
-    let first_epoch = cluster.run_audit(0, false).result.epoch;
-    cluster.run_for(Duration::from_secs(2));
-    cluster.wipe_node(0);
-    cluster.wipe_node(1);
-
-    let report = recover_group(&mut cluster, 4, GroupId(0), false);
-    assert_eq!(
-        (report.survivor, report.unreachable_nodes),
-        (NodeId(2), vec![NodeId(0), NodeId(1)])
-    );
-    cluster.wait_for_ticks(5);
-    recover_group(&mut cluster, 4, GroupId::DIRECTORY, false);
-    for shard in [0, 1].map(ShardId) {
-        recover_group(&mut cluster, 4, shard.find_group().unwrap(), false);
-    }
-    cluster.wait_for_full_replication(4, 30);
-    cluster.assert_balanced(4);
-    // The recovered directory has taken one audit by itself.
-    assert_eq!(cluster.run_audit(3, false).result.epoch, first_epoch + 3);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use zinc_flux_cluster::control::{
     ControlError, ControlRequest, ControlResponse, MemberState, TokenRecord, TopologyChange,
 };
 use zinc_flux_cluster::{
-    GroupId, LogId, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response, ShardId,
+    GroupId, LogId, NodeId, RegionRequest, Request, RequestError, Response, ShardId,
 };
 use zinc_flux_ledger::{CommandKey, RegionId, TickRate};
 
@@ -206,9 +206,6 @@ fn bind_to_revision(cluster: &mut TestCluster, request: Request) -> Request {
         Request::Control(request) => {
             Request::Control(ControlRequest::Conditional(revision, request.into()))
         }
-        Request::Region(region, request) => {
-            Request::Region(region, RegionRequest::Conditional(revision, request.into()))
-        }
         request => unreachable!("{request:?}"),
     };
     let response = cluster.execute_request(0, build_request(LogId::default()));
@@ -217,36 +214,9 @@ fn bind_to_revision(cluster: &mut TestCluster, request: Request) -> Request {
 
 fn find_revision(response: Response) -> Option<LogId> {
     match response {
-        Response::Control(ControlResponse::Revision(revision))
-        | Response::Region(RegionResponse::Revision(revision)) => Some(revision),
+        Response::Control(ControlResponse::Revision(revision)) => Some(revision),
         _ => None,
     }
-}
-
-#[test]
-fn conditional_change_follows_no_later_change() {
-    let mut cluster = TestCluster::with_world(3, 2, 20.0);
-    let build_rate_change = |hz| {
-        Request::Region(
-            REGION_0,
-            RegionRequest::SetTickRate(TickRate::from_hz(hz).unwrap()),
-        )
-    };
-    for (abandoned_request, later_request) in [
-        (build_revocation(), build_token_creation(1)),
-        (build_rate_change(5.0), build_rate_change(10.0)),
-    ] {
-        let [abandoned_request, later_request] = [abandoned_request, later_request]
-            .map(|request| bind_to_revision(&mut cluster, request));
-        assert_eq!(
-            find_revision(cluster.execute_request(0, later_request).unwrap()),
-            None
-        );
-        assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
-    }
-    assert_eq!(count_tokens(&mut cluster), 1);
-    let state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
-    assert_eq!(state.get_tick_rate().get_hz(), 10.0);
 }
 
 #[test]
@@ -282,6 +252,28 @@ fn stored_result_of_a_revocation_follows_the_view() {
     cluster.nodes[4].partition_index = 0;
     cluster.execute_request(4, revocation).unwrap();
     assert_eq!(cluster.get_core(4).get_cluster_view().tokens, []);
+}
+
+#[test]
+fn conflict_does_not_reveal_an_uncommitted_key() {
+    let mut cluster = TestCluster::with_world(3, 1, 20.0);
+    let (key, leader) = (create_key(&cluster), cluster.wait_for_leader(REGION_0));
+    (cluster.nodes.iter_mut()).for_each(|node| node.is_disk_stalled = true);
+    let ids = [5.0, 10.0].map(|hz| {
+        let request = RegionRequest::SetTickRate(TickRate::from_hz(hz).unwrap());
+        cluster.submit_request(leader, Request::Region(REGION_0, request).with_key(|| key))
+    });
+    cluster.run_for(Duration::from_millis(100));
+    assert!(
+        !cluster.responses.contains_key(&ids[1]),
+        "the conflict precedes the commit"
+    );
+    (cluster.nodes.iter_mut()).for_each(|node| node.is_disk_stalled = false);
+    let error = cluster.wait_for_response(ids[1]).unwrap_err();
+    assert!(
+        matches!(error, RequestError::Control(ControlError::Conflict(_))),
+        "{error}"
+    );
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
 mod drains;
-mod duplicated_totals;
 mod feeds;
 mod heirs;
 mod late_carries;
+pub mod placements;
 mod quantities;
-mod recoveries;
+mod restored_workload;
 mod restores;
 mod slow_additions;
 
@@ -34,7 +34,7 @@ use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
 use crate::trades::{ACCEPT, BUYER, CANCEL, SELLER, build_offer, start_market};
 
 pub const DUNGEON: RegionId = RegionId(1000);
-const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
+pub const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
 const BORDER: [RegionId; 2] = [REGION_0, REGION_1];
 
 pub fn build_region(id: RegionId) -> NewRegion {
@@ -79,7 +79,7 @@ fn build_source(quantity: zinc_flux_ledger::QuantityId, amount: u64) -> Operatio
     }
 }
 
-fn build_quantity_request(name: &str) -> ControlRequest {
+pub fn build_quantity_request(name: &str) -> ControlRequest {
     ControlRequest::AddQuantity {
         definition: QuantityDefinition::new(name),
         escrow_bound: 77,
@@ -135,14 +135,14 @@ impl TestCluster {
         });
     }
 
-    fn get_topology(&mut self) -> Arc<WorldTopology> {
+    pub fn get_topology(&mut self) -> Arc<WorldTopology> {
         let response = self.execute_control(self.get_gateway(), ControlRequest::GetTopology);
         expect_variant!(response.unwrap(), ControlResponse::Topology)
     }
 
     /// Returns the states of a balanced cut.
     #[track_caller]
-    fn take_backup(&mut self) -> Vec<RegionState> {
+    pub fn take_backup(&mut self) -> Vec<RegionState> {
         let gateway = self.get_gateway();
         let result = self.run_audit(gateway, true).result;
         assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");

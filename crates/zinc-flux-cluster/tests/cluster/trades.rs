@@ -5,7 +5,6 @@ mod lost_offers;
 mod merges;
 mod offer_ids;
 mod outdated_clocks;
-mod reconciliation;
 
 use std::time::Duration;
 
@@ -18,8 +17,7 @@ use zinc_flux_ledger::{
 };
 
 use crate::accounts::{
-    Outcome, expect_unresolved, list_groups, list_shard_accounts, start_cluster,
-    start_cluster_from, to_refusal,
+    Outcome, expect_unresolved, list_shard_accounts, start_cluster, start_cluster_from, to_refusal,
 };
 use crate::audit::take_backup;
 use crate::harness::{ORE, SlowPath, TestCluster};
@@ -693,44 +691,6 @@ fn a_thousand_large_accounts_leave_at_once_without_a_refusal() {
         cluster.wait_until(1, |cluster| {
             cluster.get_state(to).get_accounts().len() == 1000
         });
-    }
-}
-
-#[test]
-fn audits_report_what_a_lossy_recovery_duplicated_or_lost_until_it_is_reconciled() {
-    for (survivor, shard, surplus, balances) in
-        [(0, Some(0), 5, [99, 106]), (8, None, -5, [94, 101])]
-    {
-        let mut cluster = start_market();
-        let groups = list_groups([0, 1, 2].map(|offset| survivor / 3 * 3 + offset), shard);
-        cluster.lose_commits(survivor as usize, &groups, |cluster| {
-            cluster.apply_command(0, [build_transfer(5, &[])]);
-            // The receiver settles epochs that the survivor never sees.
-            for _ in 0..4 {
-                cluster.run_for(Duration::from_millis(700));
-                cluster.run_audit(4, false);
-            }
-        });
-        cluster.run_for(Duration::from_secs(10));
-        let result = cluster.run_audit(4, false).result;
-        assert_eq!(result.list_delivery_surpluses(), [(ORE, surplus)]);
-        for _ in 0..2 {
-            (cluster.execute_control(4, ControlRequest::ReconcileDeliveries)).unwrap();
-        }
-        assert_eq!(
-            cluster.execute_batch(RegionId(0), vec![build_transfer(1, &[])]),
-            [Ok(None)]
-        );
-        cluster.run_for(Duration::from_secs(3));
-        let result = cluster.run_audit(4, false).result;
-        assert_eq!(
-            (result.list_delivery_surpluses(), result.missing_regions),
-            (vec![], vec![])
-        );
-        assert_eq!(
-            [SELLER, BUYER].map(|id| cluster.read_account(id).get_balance(ORE)),
-            balances
-        );
     }
 }
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::report::{add_total, get_total};
 use super::{
-    AuditResult, AuditVerdict, CutReport, InboundCut, LOST_REGION_REASON,
-    MAX_LISTED_VIOLATION_COUNT, OutboundCut, QuantityBalance, ReasonTotal, Violation,
+    AuditResult, AuditVerdict, CutReport, InboundCut, MAX_LISTED_VIOLATION_COUNT, OutboundCut,
+    QuantityBalance, ReasonTotal, Violation,
 };
 use crate::{QuantityId, RegionId};
 
@@ -505,10 +505,6 @@ fn has_decreased(previous_totals: &[u128], totals: &[u128]) -> bool {
         .any(|(index, &previous)| get_total(totals, index) < previous)
 }
 
-fn list_lost_totals(report: &CutReport) -> impl Iterator<Item = &ReasonTotal> {
-    (report.reason_totals.iter()).filter(|total| total.reason == LOST_REGION_REASON)
-}
-
 /// Returns the name of a cumulative counter that is lower in `report` than in `previous`.
 fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<String> {
     let quantity_count = previous.count_quantities();
@@ -523,7 +519,6 @@ fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<St
         (
             "an initial total",
             has_decreased(&report.initial_totals, &previous.initial_totals)
-                && list_lost_totals(report).eq(list_lost_totals(previous))
                 && report.topology.last_inherited_region == previous.topology.last_inherited_region,
         ),
         ("a source total", has_decreased(&previous_sources, &sources)),

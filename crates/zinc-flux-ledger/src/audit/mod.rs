@@ -19,10 +19,8 @@ pub use report::{
     TopologyCut,
 };
 pub use result::{
-    AuditResult, AuditVerdict, LostTotal, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
+    AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
 };
 
-/// The reason of the sources and sinks that replace the totals of a lost region.
-pub(crate) const LOST_REGION_REASON: &str = "lost_regions";
 /// Replaces an inherited reason that is new to an heir with half of the most reasons that a region holds.
 pub const OVERFLOW_REASON: &str = "removed_regions";

@@ -42,64 +42,6 @@ pub struct AuditResult {
 }
 
 impl AuditResult {
-    /// Returns the units that deliveries have duplicated, or as negative numbers lost.
-    pub fn list_delivery_surpluses(&self) -> Vec<(QuantityId, i128)> {
-        let surpluses = self
-            .violations
-            .iter()
-            .filter_map(|violation| match *violation {
-                Violation::DeliveryMismatch { quantity, surplus } => Some((quantity, surplus)),
-                _ => None,
-            });
-        surpluses.collect()
-    }
-
-    /// Returns the totals that no region accounts for.
-    pub fn list_lost_totals(&self) -> Vec<(QuantityId, LostTotal)> {
-        // If all regions, links and deliveries balance, only retired links can cause a drift.
-        let is_drift_retired = self.violations.iter().all(|violation| {
-            matches!(
-                violation,
-                Violation::WorldDrift { .. }
-                    | Violation::InitialTotalMismatch { .. }
-                    | Violation::WorldRegression { .. }
-                    | Violation::CounterRegression { .. }
-            )
-        });
-        let find_loss = |violation: &Violation| match *violation {
-            Violation::InitialTotalMismatch {
-                quantity,
-                expected_total,
-                actual_total,
-            } => {
-                let total = expected_total.checked_sub(actual_total)?;
-                Some((quantity, LostTotal::Initial(total)))
-            }
-            Violation::WorldDrift { quantity, drift } if is_drift_retired => {
-                Some((quantity, LostTotal::NetOutflow(drift)))
-            }
-            _ => None,
-        };
-        self.violations.iter().filter_map(find_loss).collect()
-    }
-
-    /// Returns each quantity whose initial total exceeds the baseline, with the baseline and the excess.
-    pub fn list_duplicated_totals(&self) -> Vec<(QuantityId, u128, u128)> {
-        let find_excess = |violation: &Violation| match *violation {
-            Violation::InitialTotalMismatch {
-                quantity,
-                expected_total,
-                actual_total,
-            } => Some((
-                quantity,
-                expected_total,
-                actual_total.checked_sub(expected_total)?,
-            )),
-            _ => None,
-        };
-        self.violations.iter().filter_map(find_excess).collect()
-    }
-
     /// Appends zero totals up to `quantity_count`, for quantities that no region has added yet.
     pub fn extend_quantities(&mut self, quantity_count: usize) {
         let drift = self.missing_regions.is_empty().then_some(0);
@@ -112,15 +54,6 @@ impl AuditResult {
             },
         );
     }
-}
-
-/// The terms of the world's balance that were lost with a removed region.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LostTotal {
-    /// The units with which the region was created.
-    Initial(u128),
-    /// The units that it sent over its former borders, minus those that it received.
-    NetOutflow(i128),
 }
 
 /// The world totals of one quantity.
@@ -183,9 +116,9 @@ pub enum Violation {
         sent_sequence: u64,
         applied_sequence: u64,
     },
-    #[error("link {from}->{to} is halted; `zinc-flux link reconcile` resumes it")]
+    #[error("link {from}->{to} is halted; run `zinc-flux salvage --dry-run`")]
     HaltedLink { from: RegionId, to: RegionId },
-    #[error("link {from}->{to} exists at only one of its ends")]
+    #[error("link {from}->{to} exists at only one of its ends; run `zinc-flux salvage --dry-run`")]
     UnpairedLink { from: RegionId, to: RegionId },
     #[error("region {region}: {counter} decreased or was altered after epoch {previous_epoch}")]
     CounterRegression {
@@ -194,11 +127,11 @@ pub enum Violation {
         previous_epoch: u64,
     },
     #[error(
-        "quantity {quantity}: deliveries are {surplus} units above what was sent; `zinc-flux link reconcile-deliveries` logs that"
+        "quantity {quantity}: deliveries are {surplus} units above what was sent; run `zinc-flux salvage --dry-run`"
     )]
     DeliveryMismatch { quantity: QuantityId, surplus: i128 },
     #[error(
-        "quantity {quantity}: the regions' initial totals sum to {actual_total}, but the world started with {expected_total}; `zinc-flux link reconcile-deliveries` accepts the difference"
+        "quantity {quantity}: the regions' initial totals sum to {actual_total}, but the world started with {expected_total}; run `zinc-flux salvage --dry-run`"
     )]
     InitialTotalMismatch {
         quantity: QuantityId,

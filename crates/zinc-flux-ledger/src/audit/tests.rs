@@ -259,19 +259,19 @@ fn exports_amounts_above_2_to_the_53_exactly() {
 
 /// Version 0.2.0 could duplicate an initial region, after the audit that sets the baseline.
 #[test]
-fn reconciliation_covers_lost_and_duplicated_initial_regions() {
-    for (baseline_total, lost_totals, duplicated_totals) in [
-        (300, vec![(ORE, LostTotal::Initial(100))], vec![]),
-        (150, vec![], vec![(ORE, 150, 50)]),
-    ] {
+fn lost_and_duplicated_initial_regions_are_violations() {
+    for expected_total in [300, 150] {
         let mut auditor = CutAuditor::new(2, 2);
-        auditor.set_baseline(Some(vec![baseline_total]), None);
+        auditor.set_baseline(Some(vec![expected_total]), None);
         for report in build_balanced_cut() {
             auditor.add_report(report, None);
         }
         let result = auditor.finish();
-        assert_eq!(result.verdict, AuditVerdict::Violation);
-        assert_eq!(result.list_lost_totals(), lost_totals);
-        assert_eq!(result.list_duplicated_totals(), duplicated_totals);
+        let expected_violation = Violation::InitialTotalMismatch {
+            quantity: ORE,
+            expected_total,
+            actual_total: 200,
+        };
+        assert_eq!(result.violations, [expected_violation]);
     }
 }

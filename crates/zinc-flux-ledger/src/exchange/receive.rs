@@ -280,7 +280,7 @@ impl LinkSession {
         let digests = payload.parcels.iter().map(Parcel::compute_digest);
         self.received_parcel_digest = digests.fold(self.received_parcel_digest, u64::wrapping_add);
         self.needs_full_frame = false;
-        // With a halt cause, nothing more is received; reconciliation replaces the session.
+        // With a halt cause, nothing more is received.
         if self.get_received_checksum() != frame.checksum {
             self.inbound_halt_cause = Some(HaltCause::CounterMismatch);
             return;

@@ -43,10 +43,9 @@ pub(super) struct LinkConditions {
 
 #[derive(Default)]
 pub(crate) struct LinkSession {
-    /// The neighbor, the border and the [`Link::generation`] for which the session was built.
+    /// The neighbor and the border for which the session was built.
     peer: RegionId,
     pub(super) border_id: u64,
-    generation: u32,
     pub(super) inbound_halt_cause: Option<HaltCause>,
     pub(super) outbound_halt_cause: Option<HaltCause>,
     pub(super) pair_count: usize,
@@ -104,7 +103,6 @@ impl LinkSession {
         let mut session = Self {
             peer: link.peer,
             border_id: link.border_id,
-            generation: link.generation,
             pair_count,
             received: ReceivedTransfers::new(link),
             untransmitted_lanes: LaneAmounts::new(pair_count),
@@ -125,7 +123,7 @@ impl LinkSession {
     /// the leader's link at the session's index may be another one.
     #[inline]
     pub fn belongs_to(&self, link: &Link) -> bool {
-        (self.peer, self.border_id, self.generation) == (link.peer, link.border_id, link.generation)
+        (self.peer, self.border_id) == (link.peer, link.border_id)
     }
 
     /// Returns each quantity that `link` has sent, with its unacknowledged units.

@@ -1,15 +1,15 @@
-//! Changes to a region's configuration, cut markers, and halting and reconciling links.
+//! Changes to a region's configuration, cut markers, and halting links.
 //!
 //! Invariant: each change is an entry of the open record and takes effect only on commit. Every
 //! call is idempotent, so that its caller can retry after an unknown outcome.
 
-use super::{LeaderLink, RegionLeader};
+use super::RegionLeader;
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::Event;
 use crate::state::NumberSkip;
 use crate::{
     CutMarker, Direction, HaltCause, HistoryContext, LinkId, QuantityDefinition, QuantityId,
-    ReceiverState, Reconciliation, TickRate, WriteError,
+    TickRate, WriteError,
 };
 
 fn check_bound(bound: u64) -> Result<(), WriteError> {
@@ -31,11 +31,6 @@ impl RegionLeader {
             });
         }
         self.history_id = self.logged.choose_history_id(context);
-    }
-
-    /// Returns the number of lossy recoveries before this leader, unless the region is sealed.
-    pub fn get_recovery_count(&self) -> u64 {
-        self.logged.get_recovery_count()
     }
 
     /// Changes the tick rate between ticks, which then find it overridden.
@@ -136,17 +131,7 @@ impl RegionLeader {
         }
     }
 
-    /// Stops one end of `link` until it is reconciled. A halted end keeps its first cause.
-    pub fn halt_link(
-        &mut self,
-        link: LinkId,
-        direction: Direction,
-        cause: HaltCause,
-    ) -> Result<(), WriteError> {
-        self.append_halt(self.check_link(link)?, direction, cause);
-        Ok(())
-    }
-
+    /// Stops one end of `link` until a salvage. A halted end keeps its first cause.
     pub(super) fn append_halt(&mut self, link: usize, direction: Direction, cause: HaltCause) {
         if self.logged.links[link]
             .get_end(direction)
@@ -159,79 +144,5 @@ impl RegionLeader {
                 cause,
             });
         }
-    }
-
-    /// Appends `event`, which starts a new generation of `link` and so voids its collected input.
-    fn append_reconciliation(&mut self, link: LinkId, event: &Event) {
-        self.append_event(event);
-        let index = usize::from(link.0);
-        self.links[index] = LeaderLink::new(&self.logged.links[index]);
-    }
-
-    /// Returns the generation of `link`, including the steps that have not committed yet.
-    pub fn get_link_generation(&self, link: LinkId) -> Result<u32, WriteError> {
-        Ok(self.logged.links[self.check_link(link)?].generation)
-    }
-
-    /// Halts the receiving end of `link` in a new generation. A halted end keeps its cause.
-    pub fn begin_reconciliation(&mut self, link: LinkId) -> Result<(), WriteError> {
-        let index = self.check_link(link)?;
-        let cause = self.logged.links[index].inbound.halt_cause;
-        // Without totals, this event only increments the generation and clears the halt.
-        let event = Event::ReconcileInbound {
-            link,
-            parcel_totals: Vec::new(),
-        };
-        self.append_reconciliation(link, &event);
-        self.halt_link(
-            link,
-            Direction::Inbound,
-            cause.unwrap_or(HaltCause::Operator),
-        )
-    }
-
-    /// Reconciles and resumes the sending end of `link`. `receiver` is committed state, read after
-    /// the receiver's inbound halt committed.
-    pub fn reconcile_outbound(
-        &mut self,
-        link: LinkId,
-        receiver: &ReceiverState,
-    ) -> Result<Reconciliation, WriteError> {
-        self.check_link(link)?;
-        let reconciliation = self.logged.plan_reconciliation(link, receiver)?;
-        self.check_quantity_count(receiver.registry.len())?;
-        self.append_registry(&receiver.registry);
-        (self.fields).detach_from_counters(&self.logged.links, &mut self.record);
-        self.append_reconciliation(
-            link,
-            &Event::ReconcileOutbound {
-                link,
-                receiver: receiver.clone(),
-            },
-        );
-        Ok(reconciliation)
-    }
-
-    /// Resumes the receiving end of `link`, after the sender's `reconciliation` has committed.
-    pub fn reconcile_inbound(
-        &mut self,
-        link: LinkId,
-        reconciliation: &Reconciliation,
-    ) -> Result<(), WriteError> {
-        if self.logged.links[self.check_link(link)?]
-            .inbound
-            .halt_cause
-            .is_some()
-        {
-            let parcel_totals = reconciliation.receiver_parcel_totals.clone();
-            self.append_reconciliation(
-                link,
-                &Event::ReconcileInbound {
-                    link,
-                    parcel_totals,
-                },
-            );
-        }
-        Ok(())
     }
 }

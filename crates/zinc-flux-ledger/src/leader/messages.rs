@@ -6,14 +6,12 @@
 use std::sync::Arc;
 
 use super::RegionLeader;
-use crate::audit::LostTotal;
 use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
 use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
 use crate::world::RegionSet;
 use crate::{
-    AccountId, DeliveryBatch, DeliveryReceipt, LostOffer, MessageScan, NoticeKind, QuantityId,
-    Refusal, RegionId, StreamId,
+    AccountId, DeliveryBatch, DeliveryReceipt, MessageScan, NoticeKind, Refusal, RegionId, StreamId,
 };
 
 /// Further held messages and expired offers wait for the next record.
@@ -112,11 +110,6 @@ impl RegionLeader {
         true
     }
 
-    /// Ends an offer that [`SettledCut::list_lost_offers`](crate::SettledCut::list_lost_offers) has found.
-    pub fn settle_lost_offer(&mut self, offer: LostOffer) {
-        self.append_effects(|execution| execution.settle_lost_offer(offer));
-    }
-
     /// Drops the deliveries of `stream` that `receipt` covers.
     pub fn release_deliveries(&mut self, stream: StreamId, receipt: DeliveryReceipt) {
         self.append_marker(receipt.marker);
@@ -132,28 +125,6 @@ impl RegionLeader {
     pub fn settle_epoch(&mut self, epoch: u64) {
         if self.logged.deliveries.needs_settlement(epoch) {
             self.append_event(&Event::SettleEpoch(epoch));
-        }
-    }
-
-    /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, and its
-    /// `lost_totals`, unless that cut lacks an earlier reconciliation.
-    pub fn reconcile_deliveries(
-        &mut self,
-        epoch: u64,
-        surpluses: &[(QuantityId, i128)],
-        lost_totals: &[(QuantityId, LostTotal)],
-    ) {
-        let reconciled_epoch = self.logged.deliveries.reconciled_epoch;
-        // A restore of format 2 kept the old world's value, which this world has not reached.
-        if epoch > reconciled_epoch || reconciled_epoch > self.logged.marker.epoch {
-            let surpluses =
-                (surpluses.iter()).map(|&(id, surplus)| (id, Event::DeliverySurplus(id, surplus)));
-            let losses = (lost_totals.iter()).map(|&(id, total)| (id, Event::LostTotal(id, total)));
-            for (quantity, event) in surpluses.chain(losses) {
-                if self.check_quantity(quantity).is_ok() {
-                    self.append_event(&event);
-                }
-            }
         }
     }
 

@@ -57,22 +57,12 @@ pub enum StepAction {
     },
     /// Ends the region's ticks and commands.
     Stop,
-    /// Makes the contents of the stopped region final, for `heir`. It retires the links that a lossy
-    /// recovery has left, and takes back their parcels.
+    /// Makes the contents of the stopped region final, for `heir`.
     Seal { heir: RegionId },
     /// Takes over a sealed region, the regions that it has inherited, their feeds and their receipts.
     Inherit(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
     /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
-    /// Takes back the unacknowledged parcels to this region, which lacks the link. It has the position
-    /// of the step that closed the link, and does nothing at any other.
-    ReturnParcels(RegionId),
-    /// Like `Seal`, after a lossy recovery has discarded that. It does not wait for the region's
-    /// deliveries, because the discarded history has finished them.
-    Reseal { heir: RegionId },
-    /// Like `RetireLinks`, for links whose removal a lossy recovery has discarded. It may have the
-    /// position of the step that closed them.
-    RetireStaleLinks(Vec<RegionId>),
 }
 
 /// Why a step cannot be executed now.
@@ -95,7 +85,9 @@ pub enum StepError {
     InheritanceExcluded(RegionId, u32),
     #[error("it has inherited region {0}")]
     AlreadyInherited(RegionId),
-    #[error("it still has an earlier border with region {0}")]
+    #[error(
+        "it still has a removed border with region {0}, so it has lost commits; run `zinc-flux salvage --dry-run`"
+    )]
     StaleLink(RegionId),
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -125,16 +117,14 @@ impl RegionLeader {
             return Err(StepError::AlreadyInherited(region));
         }
         let position = step.position;
-        if let StepAction::ReturnParcels(peer) = step.action {
-            return self.return_parcels(position, peer).map(|()| Vec::new());
-        }
-        let shares_position = matches!(step.action, StepAction::RetireStaleLinks(_))
-            && position == self.logged.topology.position;
-        if position <= self.logged.topology.position && !shares_position {
+        if position <= self.logged.topology.position {
             return self.answer_repeated_step(&step);
         }
-        if let StepAction::Seal { .. } | StepAction::Reseal { .. } = step.action {
-            self.retire_remaining_links(&step)?;
+        // A merge payload has neither the totals nor the parcels of a link.
+        if let StepAction::Seal { .. } = step.action
+            && let Some(peer) = self.logged.list_neighbors().next()
+        {
+            return Err(StepError::StaleLink(peer));
         }
         let mut skipped_accounts = Vec::from_iter(self.list_imported_accounts(&step));
         skipped_accounts.retain(|&id| self.get_claim_status(id) != ClaimStatus::Claimed);
@@ -164,7 +154,7 @@ impl RegionLeader {
                 self.links.extend(new_links.iter().map(LeaderLink::new));
                 TopologyEvent::AddLinks(links)
             }
-            StepAction::RetireLinks(peers) | StepAction::RetireStaleLinks(peers) => {
+            StepAction::RetireLinks(peers) => {
                 let mut neighbors = self.logged.list_neighbors();
                 self.links
                     .retain(|_| neighbors.next().is_some_and(|peer| !peers.contains(&peer)));
@@ -195,9 +185,7 @@ impl RegionLeader {
                 Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
                 None => TopologyEvent::Seal(heir),
             },
-            StepAction::Reseal { heir } => TopologyEvent::Seal(heir),
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
-            StepAction::ReturnParcels(_) => unreachable!("it was executed above"),
             StepAction::Inherit(mut payload, mut regions, feeds, receipts) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
@@ -234,47 +222,6 @@ impl RegionLeader {
             self.append_event(&Event::Topology(position, event));
         }
         Ok(skipped_accounts)
-    }
-
-    /// Retires the links that remain before `seal`. A merge payload has neither their totals nor their parcels.
-    fn retire_remaining_links(&mut self, seal: &TopologyStep) -> Result<(), StepError> {
-        let (position, peers) = (
-            self.logged.topology.position,
-            Vec::from_iter(self.logged.list_neighbors()),
-        );
-        if peers.is_empty() {
-            return Ok(());
-        }
-        for &peer in &peers {
-            let result = self.return_parcels(position, peer);
-            // `Reseal` must not fail, and the discarded drain has delivered a parcel that does not fit.
-            if let StepAction::Seal { .. } = seal.action {
-                result?;
-            }
-        }
-        let step = TopologyStep {
-            position,
-            action: StepAction::RetireStaleLinks(peers),
-            ..seal.clone()
-        };
-        self.execute_step(step).map(drop)
-    }
-
-    fn return_parcels(&mut self, position: StepPosition, peer: RegionId) -> Result<(), StepError> {
-        while position == self.logged.topology.position
-            && let Some(parcel) = self.logged.find_oldest_parcel(peer)
-        {
-            (self.logged).build_merged_account(parcel.account_id, &parcel.account)?;
-            (self.logged.accounts).check_arrival_limits(std::iter::once(&parcel.account), 0)?;
-            self.write_event(&Event::Topology(
-                position,
-                TopologyEvent::ReturnParcel(peer),
-            ));
-            self.logged
-                .apply_topology_event(position, TopologyEvent::ReturnParcel(peer))
-                .expect("the parcel was checked");
-        }
-        Ok(())
     }
 
     /// Answers `step`, which does not follow the latest one. The directory deletes a region once its

@@ -117,7 +117,7 @@ pub(crate) struct Deliveries {
     pub is_epoch_stale: bool,
     sent_totals: Vec<u128>,
     received_totals: Vec<u128>,
-    /// The region's epoch at its latest reconciliation. Only later cuts include that.
+    /// The region's epoch at its latest reconciliation of format 2 or 3. It is only stored.
     pub reconciled_epoch: u64,
     /// The history of the latest delivery that the region has created.
     #[serde(skip)]

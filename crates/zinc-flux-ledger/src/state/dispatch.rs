@@ -9,11 +9,7 @@ use super::departures::to_pointer_version;
 use super::message::Message;
 use super::receipts::{DeliveryPosition, HistoryId, HistoryReceipts};
 use super::{RegionState, Undo};
-use crate::sign::Sign;
-use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId};
-
-/// The reason under which discrepancies are logged.
-const RECONCILIATION_REASON: &str = "delivery_reconciliation";
+use crate::{AccountId, AccountPointer, CutMarker, Refusal, RegionId};
 
 /// Consecutive deliveries of one history from one region to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -179,28 +175,6 @@ impl RegionState {
             send_undo,
             self.accounts.move_account(account, None, Some(pointer)),
         ])))
-    }
-
-    /// Logs the units that a lossy recovery duplicated as a source, or those that it lost as a sink.
-    pub(super) fn log_delivery_surplus(
-        &mut self,
-        quantity: QuantityId,
-        surplus: i128,
-    ) -> Result<(), Refusal> {
-        self.check_quantity(quantity)?;
-        let (sign, total) = (
-            if surplus > 0 {
-                Sign::Credit
-            } else {
-                Sign::Debit
-            },
-            surplus.unsigned_abs(),
-        );
-        self.reasons
-            .add_total(RECONCILIATION_REASON, quantity, sign, total);
-        self.deliveries.count_discrepancy(quantity, sign, total);
-        self.deliveries.reconciled_epoch = self.marker.epoch;
-        Ok(())
     }
 
     /// Drops the deliveries up to `sequence`. Their accounts' forwarding records then lead to `receiver`.

@@ -108,11 +108,6 @@ impl RegionState {
         self.history.is_restored || !self.history.skipped_ranges.is_empty()
     }
 
-    /// Returns the number of lossy recoveries before the latest leader, unless the region is sealed.
-    pub fn get_recovery_count(&self) -> u64 {
-        self.history.recovery_count
-    }
-
     /// Returns the history ID of a new leader that has logged its skip, if it needs one. The latest
     /// skip names its generation, and random bits distinguish it from discarded histories. The wall
     /// clock orders it after those that an undetected old disk has discarded.

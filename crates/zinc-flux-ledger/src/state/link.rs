@@ -140,7 +140,7 @@ pub(crate) struct Link {
     pub peer_cells: Vec<u32>,
     pub outbound: LinkEnd,
     pub inbound: LinkEnd,
-    /// Counts reconciliations. Volatile protocol state of an older generation is void.
+    /// Counts the reconciliations of formats 1 to 3. It is only stored.
     pub generation: u32,
     pub bounds: Vec<u64>,
     /// The bound at the latest accepted send of each quantity, which the audit checks.

@@ -12,8 +12,8 @@ use super::frozen_keys::FrozenKeys;
 use super::message::Message;
 use super::sizes::measure_state;
 use super::{RegionState, raise_versions};
-use crate::audit::{LOST_REGION_REASON, LostTotal, ReasonTotal, RetiredTotals, add_totals};
-use crate::sign::{Sign, adjust_total, get_or_extend};
+use crate::audit::{ReasonTotal, RetiredTotals, add_totals};
+use crate::sign::Sign;
 use crate::{
     AccountId, AccountPointer, AccountTable, ApplicationState, QuantityId, Refusal, RegionId,
 };
@@ -159,30 +159,6 @@ impl RegionState {
                     .write_cell((quantity, mode), cell, Sign::Credit, amount);
             }
         }
-        Ok(())
-    }
-
-    /// Takes over a `total` of a region whose contents are lost, and offsets it with a source or a sink.
-    pub(super) fn log_lost_total(
-        &mut self,
-        quantity: QuantityId,
-        total: LostTotal,
-    ) -> Result<(), Refusal> {
-        self.check_quantity(quantity)?;
-        let RetiredTotals { sent, applied } = &mut self.topology.retired_totals;
-        let (totals, sign, units) = match total {
-            LostTotal::Initial(units) => (&mut self.initial_totals, Sign::Debit, units),
-            LostTotal::NetOutflow(units @ 0..) => (sent, Sign::Credit, units.unsigned_abs()),
-            LostTotal::NetOutflow(units) => (applied, Sign::Debit, units.unsigned_abs()),
-        };
-        adjust_total(
-            get_or_extend(totals, quantity.0.into()),
-            Sign::Credit,
-            units,
-        );
-        self.reasons
-            .add_total(LOST_REGION_REASON, quantity, sign, units);
-        self.deliveries.reconciled_epoch = self.marker.epoch;
         Ok(())
     }
 

@@ -8,11 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountStore;
 use super::deliveries::DeliveryHistories;
-use super::dense_link::DenseLink;
 use super::departures::decode_departures;
-use super::format_1_account::decode_accounts;
 use super::keys::KeyTable;
 use super::lazy_snapshot::LazySnapshot;
+use super::legacy::{DenseLink, decode_accounts};
 use super::sizes::measure_parcel;
 
 use super::{HistoryPosition, Link, RegionState};

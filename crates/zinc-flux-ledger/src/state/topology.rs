@@ -17,9 +17,6 @@ use crate::sign::Sign;
 use crate::world::{BorderShape, RegionSet, RegionShape, WorldTopology};
 use crate::{Account, AccountId, LinkDefinition, QuantityId, RegionId};
 
-/// The first leader after a restore skips the region's state version to at least this one.
-const MIN_RESTORED_STATE_VERSION: u64 = 1 << 32;
-
 /// Whether a region ticks and serves requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RegionPhase {
@@ -131,7 +128,7 @@ pub(crate) enum TopologyEvent {
     SkipSteps,
     /// Follows the `Inherit` at the same position.
     InheritFeeds(FrozenFeeds),
-    /// Takes back the oldest unacknowledged parcel to this region, which lacks the link.
+    /// Takes back the oldest unacknowledged parcel to this region, which lacks the link. Only format 3 has it.
     ReturnParcel(RegionId),
     /// Follows the `Inherit` at the same position.
     InheritReceipts(HistoryReceipts),
@@ -153,14 +150,6 @@ impl RegionState {
         self.topology.position.step_index
     }
 
-    /// Returns the region's borders, if it has executed a step.
-    pub fn list_changed_borders(&self) -> BTreeMap<RegionId, BorderShape> {
-        match self.get_step_version() {
-            0 => BTreeMap::new(),
-            _ => self.list_borders(),
-        }
-    }
-
     /// Returns the removal that has sealed the region, unless format 2 did that.
     pub fn get_removal(&self) -> Option<Removal> {
         self.topology.removal
@@ -171,23 +160,6 @@ impl RegionState {
     pub fn list_inherited_regions(&self) -> RegionSet {
         let mut regions = self.list_recent_inheritances();
         regions.insert_all(&self.topology.inherited_regions);
-        regions
-    }
-
-    /// Returns the inherited regions whose inheritance may precede a restore. The state does not record
-    /// that order, and does not distinguish a restore from a lossy recovery.
-    pub fn list_undated_inheritances(&self) -> RegionSet {
-        let mut regions = self.list_inherited_regions();
-        if self.has_discarded_history() {
-            return regions;
-        }
-        // An heir takes over the state version, so none of the inherited regions was restored either.
-        if self.accounts.state_version < MIN_RESTORED_STATE_VERSION {
-            return RegionSet::default();
-        }
-        if let Some(region) = self.topology.last_inherited_region {
-            regions.remove(region);
-        }
         regions
     }
 

@@ -11,7 +11,6 @@ use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::*;
 
 use crate::harness::*;
-use crate::reconciliation::reconcile_link;
 
 const REGION_COUNT: usize = 3;
 
@@ -394,27 +393,5 @@ fn deferring_records_changes_no_frame_and_no_state() {
     check_coverage(
         &event_counts,
         &["arrival", "deferred record", "full frame after a backlog"],
-    );
-}
-
-#[test]
-fn reconciliation_repairs_any_rollback() {
-    let mut discrepancy_count = 0;
-    for seed in list_seeds() {
-        let mut schedule = Schedule::new(seed);
-        (0..200).for_each(|_| schedule.run_step());
-        let snapshot = schedule.world.regions[0].state.encode_snapshot();
-        (0..200).for_each(|_| schedule.run_step());
-        schedule.world.regions[0].restore_snapshot(&snapshot);
-        (0..200).for_each(|_| schedule.run_step());
-        for (from, to) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
-            let reconciliation = reconcile_link(&mut schedule.world, from, to);
-            discrepancy_count += usize::from(reconciliation.source_totals[0] > 0);
-        }
-        schedule.check_convergence();
-    }
-    assert!(
-        discrepancy_count > 100,
-        "discrepancy_count {discrepancy_count}"
     );
 }

@@ -169,24 +169,6 @@ fn region_that_is_too_large_for_a_new_quantity_can_be_removed() {
 }
 
 #[test]
-fn restored_region_reconciles_deliveries_at_an_epoch_of_the_old_world() {
-    let mut region = create_region(0, 1);
-    for expected_total in [5, 10] {
-        let leader = region.get_leader();
-        leader.append_marker(CutMarker {
-            epoch: 9,
-            retains_state: false,
-        });
-        (0..2).for_each(|_| leader.reconcile_deliveries(9, &[(ORE, 5)], &[]));
-        region.commit_all();
-        let reason_totals = region.state.build_cut_report().reason_totals;
-        assert_eq!(reason_totals[0].source_total, expected_total);
-        region.state.reset_for_restore();
-        region.fail_over();
-    }
-}
-
-#[test]
 fn neighbor_adds_a_quantity_with_its_default_bound() {
     let (mut world, gold) = (World::create_pair(), QuantityId(3));
     let sender = &mut world.regions[0];
@@ -276,34 +258,4 @@ fn restored_heir_names_no_region_of_the_restored_world() {
     heir.state.restore_topology(&topology);
     assert!(!heir.state.list_inherited_regions().contains(RegionId(1)));
     assert!(topology.restored_heirs.is_empty());
-}
-
-#[test]
-fn inheritance_is_undated_only_if_a_restore_can_have_followed_it() {
-    let inherit_region = |heir: &mut Region, version, removed_region: &Region| {
-        commit_step(heir, build_inheritance(version, removed_region)).unwrap();
-        Vec::from_iter(heir.state.list_undated_inheritances().iter().map(|id| id.0))
-    };
-    let mut heir = create_region(0, 1);
-    for id in [1, 2] {
-        assert!(inherit_region(&mut heir, id.into(), &create_region(id, 1)).is_empty());
-    }
-    heir.state.reset_for_restore();
-    heir.fail_over();
-    heir.get_leader().continue_history(HistoryContext {
-        recovery_count: 0,
-        is_unreplicated: false,
-        unix_time: std::time::Duration::from_millis(UNIX_TIME_MS),
-        random_bits: 0,
-    });
-    heir.commit_all();
-    assert_eq!(
-        inherit_region(&mut heir, 3, &create_region(3, 1)),
-        [1, 2, 3]
-    );
-    // A region that was added after the restore has inherited only region 0 itself.
-    assert_eq!(
-        inherit_region(&mut create_region(4, 1), 4, &heir),
-        [1, 2, 3]
-    );
 }

@@ -18,7 +18,7 @@ use zinc_flux_api::{Problem, Scope};
 
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
-    admin, audits, changes, commands, health, map, metrics, offers, reads, salvage, status, tokens,
+    admin, audits, changes, commands, health, map, metrics, reads, salvage, status, tokens,
     topology, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
@@ -120,9 +120,6 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::recover_shard))
         .routes(routes!(admin::scan_registry))
         .routes(routes!(salvage::execute_salvage_request))
-        .routes(routes!(admin::reconcile_link))
-        .routes(routes!(audits::reconcile_deliveries))
-        .routes(routes!(offers::settle_lost_offer))
         .routes(routes!(
             tokens::create_token,
             tokens::list_tokens,

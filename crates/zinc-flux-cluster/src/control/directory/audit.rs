@@ -4,20 +4,17 @@
 //! includes everything that was acknowledged before. Concurrent callers share the next cut. A cut that
 //! retains state has all of an addition or none of it, because a restore could not complete a part.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport, Violation};
+use zinc_flux_ledger::audit::{AuditVerdict, CutAuditor, CutReport};
 use zinc_flux_ledger::limits::MAX_CUT_SNAPSHOT_COUNT;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
-use zinc_flux_replication::{GroupId, LogId, encode_value};
+use zinc_flux_replication::{GroupId, encode_value};
 
-use super::leader::propose_command;
-use super::quantities::needs_recovery;
-use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::TopologyCommand;
+use super::state::DirectoryState;
 use crate::config::Now;
 use crate::context::Context;
 use crate::control::observations::Observations;
@@ -50,18 +47,12 @@ const RECENT_CUT_COUNT: usize = 64;
 /// A removed region remains for this long after an export or a backup that includes it.
 const DOWNLOAD_DURATION: Duration = Duration::from_secs(60);
 
-/// The number of lossy recoveries of each region that has had one.
-type RecoveryCounts = BTreeMap<RegionId, u64>;
-
 /// The callers that share one cut.
 #[derive(Default)]
 struct Callers {
     reply_addresses: Vec<ReplyTo>,
     /// The other callers, which need the regions' state, each with its deadline for additions.
     retaining_callers: Vec<(ReplyTo, Duration)>,
-    /// The reconciliations with a revision, each with the recoveries that the revision reflects.
-    conditional_reconciliations: Vec<(ReplyTo, RecoveryCounts)>,
-    reconciles_deliveries: bool,
 }
 
 impl Callers {
@@ -71,34 +62,7 @@ impl Callers {
 
     fn into_addresses(self) -> impl Iterator<Item = ReplyTo> {
         let retaining_addresses = self.retaining_callers.into_iter().map(|caller| caller.0);
-        let reconciling_addresses = self
-            .conditional_reconciliations
-            .into_iter()
-            .map(|caller| caller.0);
-        self.reply_addresses
-            .into_iter()
-            .chain(retaining_addresses)
-            .chain(reconciling_addresses)
-    }
-
-    /// Answers each conditional reconciliation whose revision lacks one of the cut's `recovery_counts`
-    /// with the current `revision`. The others log the cut's losses.
-    fn check_recovery_counts(
-        &mut self,
-        context: &mut Context,
-        recovery_counts: &RecoveryCounts,
-        revision: LogId,
-    ) {
-        for (reply_to, known_counts) in std::mem::take(&mut self.conditional_reconciliations) {
-            if (recovery_counts.iter())
-                .any(|(region, count)| known_counts.get(region) < Some(count))
-            {
-                context.send_control_response(reply_to, Ok(ControlResponse::Revision(revision)));
-            } else {
-                self.reply_addresses.push(reply_to);
-                self.reconciles_deliveries = true;
-            }
-        }
+        self.reply_addresses.into_iter().chain(retaining_addresses)
     }
 }
 
@@ -114,10 +78,6 @@ struct Collection {
     topology_version: u64,
     /// The regions that were removed long before the cut, and to which no report has a delivery.
     unaddressed_regions: RegionSet,
-    /// Whether the directory had yet to hear from every region after a lossy recovery. Such a cut may
-    /// count a removed region beside its heir.
-    precedes_recovery: bool,
-    recovery_counts: RecoveryCounts,
     auditor: CutAuditor,
 }
 
@@ -131,8 +91,6 @@ struct RecentCut {
 pub(super) struct AuditCoordinator {
     /// The removed regions whose heirs the latest cut has shown to be unnecessary.
     pub obsolete_heirs: Option<RegionSet>,
-    /// The removal of the borders of which the latest cut has shown one end.
-    pub border_removals: Option<TopologyCommand>,
     /// Latest first.
     recent_cuts: VecDeque<RecentCut>,
     /// The regions of the cuts that may be downloading, each with the end of that time.
@@ -159,10 +117,9 @@ pub(super) struct AuditCoordinator {
 }
 
 impl AuditCoordinator {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, schedules_audits: bool) -> Self {
         Self {
             obsolete_heirs: None,
-            border_removals: None,
             recent_cuts: VecDeque::new(),
             downloads: VecDeque::new(),
             postponed_callers: Vec::new(),
@@ -170,7 +127,7 @@ impl AuditCoordinator {
             active_callers: None,
             collection: None,
             pending_record: None,
-            next_scheduled_time: get_scheduled_time(context),
+            next_scheduled_time: get_scheduled_time(context).filter(|_| schedules_audits),
             last_start_time: None,
             is_outdated: true,
             live_node_count: 0,
@@ -228,21 +185,12 @@ impl AuditCoordinator {
     }
 
     /// Queues the postponed callers once a cut would hold the whole world, or else refuses the late ones.
-    pub fn release_postponed_callers(
-        &mut self,
-        context: &mut Context,
-        state: &DirectoryState,
-        observations: &Observations,
-    ) {
+    pub fn release_postponed_callers(&mut self, context: &mut Context, state: &DirectoryState) {
         if !self.awaits_additions() {
             return;
         }
-        let message = if let Some(version) = state.changes.find_partial_addition(&state.view) {
+        let message = if let Some(version) = state.changes.find_partial_addition() {
             format!("topology change {version} has added only a part of its contents")
-        } else if needs_recovery(state) {
-            "the directory has not heard from every region since its lossy recovery".to_owned()
-        } else if let Some(cause) = state.changes.describe_node_check(&state.view, observations) {
-            cause
         } else {
             let callers = self.queued_callers.get_or_insert_default();
             return callers
@@ -270,26 +218,6 @@ impl AuditCoordinator {
             self.active_callers = Some(Callers::default());
             self.request_reports(context, state, observations, INITIAL_EPOCH);
         }
-    }
-
-    pub fn enqueue_reconciliation(&mut self, reply_to: ReplyTo) {
-        self.enqueue_caller(reply_to);
-        (self.queued_callers.get_or_insert_default()).reconciles_deliveries = true;
-    }
-
-    /// Queues a reconciliation that logs nothing if its cut follows a recovery that `observations` lack.
-    pub fn enqueue_conditional_reconciliation(
-        &mut self,
-        reply_to: ReplyTo,
-        view: &ClusterView,
-        observations: &Observations,
-    ) {
-        let counts = view.iter_regions().filter_map(|(region, _)| {
-            let term = observations.get_group_report(GroupId(region.0))?.term;
-            Some((region, LogId::count_lossy_recoveries(term))).filter(|&(_, count)| count > 0)
-        });
-        let callers = self.queued_callers.get_or_insert_default();
-        (callers.conditional_reconciliations).push((reply_to, counts.collect()));
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = ReplyTo> {
@@ -337,7 +265,7 @@ impl AuditCoordinator {
         observations: &Observations,
     ) {
         if let Some(callers) = &mut self.active_callers
-            && state.changes.find_partial_addition(&state.view).is_some()
+            && state.changes.find_partial_addition().is_some()
         {
             self.postponed_callers
                 .append(&mut callers.retaining_callers);
@@ -356,20 +284,12 @@ impl AuditCoordinator {
     ) {
         let (view, topology_version) = (&state.view, state.changes.topology.version);
         let regions = Vec::from_iter(view.iter_regions().map(|(id, _)| id));
-        // These may have served, but report to no cut until their addition continues.
-        let missing_regions = state.changes.iter_rewound_regions(view);
-        let mut auditor =
-            CutAuditor::for_regions(epoch, regions.iter().copied().chain(missing_regions));
+        let mut auditor = CutAuditor::for_regions(epoch, regions.iter().copied());
         auditor.set_baseline(
             state.find_initial_totals(),
             state.iter_complete_audits().next_back().cloned(),
         );
-        (state.changes).restrict_inheritances(
-            view,
-            observations,
-            needs_recovery(state),
-            &mut auditor,
-        );
+        (state.changes).restrict_inheritances(view, observations, &mut auditor);
         self.collection = Some(Collection {
             epoch,
             start_time: context.now.monotonic,
@@ -381,8 +301,6 @@ impl AuditCoordinator {
             regions,
             topology_version,
             unaddressed_regions: view.removals.list_old_regions().collect(),
-            precedes_recovery: needs_recovery(state),
-            recovery_counts: RecoveryCounts::new(),
         });
         self.send_due_requests(context);
     }
@@ -429,15 +347,13 @@ impl AuditCoordinator {
         &mut self,
         context: &mut Context,
         state: &DirectoryState,
-        revision: LogId,
         id: RequestId,
         result: RequestResult,
     ) -> Option<AuditRecord> {
         let view = &state.view;
         let collection = self.collection.as_mut()?;
         let region = collection.pending_requests.remove(&id)?;
-        if let Ok(Response::Region(RegionResponse::Cut(report, border_ids, recovery_count))) =
-            result
+        if let Ok(Response::Region(RegionResponse::Cut(report, border_ids))) = result
             && report.region == region
         {
             let encoded_report = Box::from(&encode_value(&report)[..]);
@@ -446,9 +362,6 @@ impl AuditCoordinator {
                     .map(|bytes| postcard::from_bytes(&bytes).expect("an encoded report decodes"));
             for &receiver in &report.deliveries.pending_receivers {
                 collection.unaddressed_regions.remove(receiver);
-            }
-            if recovery_count > 0 {
-                collection.recovery_counts.insert(region, recovery_count);
             }
             collection.auditor.set_border_ids(region, &border_ids);
             collection.auditor.add_report(*report, previous.as_ref());
@@ -459,30 +372,8 @@ impl AuditCoordinator {
         self.settled_epoch =
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         self.record_regions(context.now.monotonic, &collection);
-        if let Some(callers) = &mut self.active_callers {
-            callers.check_recovery_counts(context, &collection.recovery_counts, revision);
-        }
-        let topology_version = collection.topology_version;
-        let precedes_recovery = collection.precedes_recovery;
-        let cut_regions: RegionSet = collection.regions.iter().copied().collect();
         let mut record = collection.into_record(context.now, view);
-        if !needs_recovery(state) {
-            // Any other region is one whose addition the directory has lost. It may still have its end.
-            let is_known =
-                |region| cut_regions.contains(region) || view.removals.regions.contains(region);
-            let mut result = record.result.clone();
-            result.violations.retain(|violation| {
-                matches!(*violation, Violation::UnpairedLink { from, to } if is_known(from) && is_known(to))
-            });
-            self.border_removals = (state.changes).plan_border_removals(&result, topology_version);
-        }
         self.is_outdated |= !record.result.missing_regions.is_empty();
-        if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {
-            send_delivery_surpluses(context, view, &record.result);
-            if !precedes_recovery {
-                propose_duplicated_totals(context, &record.result);
-            }
-        }
         self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);
         record.result.missing_regions.truncate(STORED_DETAIL_COUNT);
@@ -586,7 +477,7 @@ impl Collection {
                 tracing::error!(epoch, result.violation_count, first_violation = %result.violations[0], "the audit failed")
             }
         }
-        // No region may have added the newest quantity yet, and a recovered directory may lack it.
+        // No region may have added the newest quantity yet.
         let quantities = view.get_quantities();
         result.extend_quantities(quantities.len());
         let quantity_names = (0..result.quantities.len()).map(|index| {
@@ -600,33 +491,6 @@ impl Collection {
             quantity_names: quantity_names.collect(),
             result,
         }
-    }
-}
-
-/// One region logs them for the world, so that it can refuse a repetition.
-fn send_delivery_surpluses(context: &mut Context, view: &ClusterView, result: &AuditResult) {
-    if let Some((group, _)) = view
-        .iter_groups()
-        .find(|&(group, _)| is_region_group(group))
-    {
-        let request = RegionPeerRequest::ReconcileDeliveries(
-            result.epoch,
-            result.list_delivery_surpluses(),
-            result.list_lost_totals(),
-        );
-        let request = AnyRequest::Region(RegionId(group.0), request.into());
-        context.send_request(Destination::Leader(group), request, REPORT_TIMEOUT);
-    }
-}
-
-/// The command precedes the audit's record in the log, so it commits before the callers are answered.
-fn propose_duplicated_totals(context: &mut Context, result: &AuditResult) {
-    let totals = result.list_duplicated_totals();
-    for &(quantity, baseline_total, duplicated_total) in &totals {
-        tracing::warn!(%quantity, baseline_total, duplicated_total, "accepting duplicated initial units");
-    }
-    if !totals.is_empty() {
-        propose_command(context, &DirectoryCommand::RaiseInitialTotals(totals));
     }
 }
 

@@ -9,7 +9,7 @@ use zinc_flux_ledger::CutMarker;
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
-use super::quantities::{QuantityCoordinator, needs_recovery};
+use super::quantities::QuantityCoordinator;
 use super::scheduler::Scheduler;
 use super::service::ChangeRequest;
 use super::shard_attempts::{plan_attempt, plan_confirmation};
@@ -19,6 +19,7 @@ use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordi
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
+use crate::legacy::count_lossy_recoveries;
 use crate::message::peer::{Directive, NodeReport, PeerRequest, PeerResponse};
 use crate::message::view_pages::ViewUpdate;
 use crate::message::{
@@ -45,10 +46,10 @@ pub(super) struct DirectoryLeader {
     pub topology: TopologyCoordinator,
     pub quantities: QuantityCoordinator,
     pub removal_checks: RemovalChecks<ChangeRequest>,
-    /// The term, and the number of keys that this leader has proposed.
-    pub revision: LogId,
     /// The number of lossy recoveries before this leader's term.
     pub recovery_count: u64,
+    /// Whether the latest of them is unfinished. The leader then takes no cut and advances no change.
+    pub needs_salvage: bool,
     pub start_time: Duration,
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
@@ -67,25 +68,18 @@ pub(super) struct DirectoryLeader {
 }
 
 impl DirectoryLeader {
-    pub fn new(context: &mut Context, term: u64) -> Self {
-        let recovery_count = LogId::count_lossy_recoveries(term);
-        if recovery_count > 0 {
-            // This creates the page of the removals, which only a discarded view may have so far.
-            let command = TopologyCommand::DropHeirs(Default::default());
-            propose_command(context, &DirectoryCommand::Topology(command));
-            let command = TopologyCommand::BeginNodeCheck(context.config.node_id);
-            propose_command(context, &DirectoryCommand::Topology(command));
-        }
+    pub fn new(context: &mut Context, state: &DirectoryState, term: u64) -> Self {
+        let needs_salvage = state.changes.has_unfinished_recovery(term);
         propose_command(context, &DirectoryCommand::BeginTerm);
         let now = context.now.monotonic;
         Self {
             observations: Observations::default(),
-            audits: AuditCoordinator::new(context),
+            audits: AuditCoordinator::new(context, !needs_salvage),
             scheduler: Scheduler::new(now, context.config.tuning.max_fast_region_count),
             quantities: QuantityCoordinator::default(),
             removal_checks: RemovalChecks::default(),
-            revision: LogId { term, index: 0 },
-            recovery_count,
+            recovery_count: count_lossy_recoveries(term),
+            needs_salvage,
             start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
@@ -173,29 +167,12 @@ impl DirectoryLeader {
     /// Advances the changes of the topology, and deletes the removed regions that no cut needs.
     pub fn advance_topology(&mut self, context: &mut Context, state: &DirectoryState) {
         self.is_suspended = lacks_second_voter(context, &state.view);
-        if self.is_suspended {
+        if self.is_suspended || self.needs_salvage {
             return;
         }
         let now = context.now.monotonic;
         self.observations.now = now;
-        self.audits
-            .release_postponed_callers(context, state, &self.observations);
-        // A region whose addition was discarded may become reachable at any later time.
-        if self.recovery_count > 0
-            && now >= self.next_round_time
-            && let Some(command) = state
-                .changes
-                .plan_recovery(&state.view, &self.observations, !needs_recovery(state))
-                .or_else(|| {
-                    state
-                        .changes
-                        .plan_node_check(&state.view, &self.observations)
-                })
-        {
-            propose_command(context, &DirectoryCommand::Topology(command));
-        }
-        self.quantities
-            .advance_recovery(context, state, &self.observations);
+        self.audits.release_postponed_callers(context, state);
         let input = build_round_input(state, &self.observations, &self.audits);
         let mut commands = self.topology.advance_changes(
             context,
@@ -217,7 +194,6 @@ impl DirectoryLeader {
                 .take()
                 .map(TopologyCommand::DropHeirs),
         );
-        commands.extend(self.audits.border_removals.take());
         for command in commands {
             // The change waits for the command, so only the next leader could resume it.
             if propose_command(context, &DirectoryCommand::Topology(command)).is_none() {
@@ -237,9 +213,9 @@ impl DirectoryLeader {
         if self.topology.is_awaiting(id) {
             self.topology
                 .handle_response(context, &state.changes, input, id, result);
-        } else if let Some((change, result)) =
-            self.removal_checks
-                .handle_response(context, &state.changes, input, id, result)
+        } else if let Some((change, result)) = self
+            .removal_checks
+            .handle_response(context, input, id, result)
         {
             let reply_to = change.reply_to;
             let outcome = self.propose_change(context, state, change, Some(result));
@@ -487,7 +463,6 @@ impl DirectoryLeader {
             propose_command(context, &DirectoryCommand::SetInitialTotals(totals));
         }
         let result = state.apply_command(log_id, command);
-        self.quantities.pending_command.take_if(|id| *id <= log_id);
         self.quantities
             .observe_topology(&previous_topology, &state.changes);
         if records_audit {
@@ -524,7 +499,6 @@ fn build_round_input<'a>(
     RoundInput {
         view: &state.view,
         observations,
-        needs_recovery: needs_recovery(state),
         marker: CutMarker {
             epoch: state.epoch,
             retains_state: audits.is_retaining_state(),

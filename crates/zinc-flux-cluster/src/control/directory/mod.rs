@@ -72,7 +72,7 @@ impl Directory {
                 }
             }
             GroupEvent::LeadershipAcquired { term, .. } => {
-                self.leader = Some(Box::new(DirectoryLeader::new(context, term)))
+                self.leader = Some(Box::new(DirectoryLeader::new(context, &self.state, term)))
             }
             GroupEvent::ReadReady { token, .. } => self.reads.finish_read(context, token),
             GroupEvent::LeadershipLost { .. } => {
@@ -135,7 +135,6 @@ impl Directory {
             leader.audits.is_awaiting(id)
                 || leader.topology.is_awaiting(id)
                 || leader.removal_checks.is_awaiting(id)
-                || leader.quantities.is_awaiting(id)
         })
     }
 
@@ -145,14 +144,9 @@ impl Directory {
         }) {
             leader.handle_topology_response(context, &self.state, id, result);
         } else if let Some(leader) = &mut self.leader
-            && leader.quantities.is_awaiting(id)
-        {
-            leader.quantities.handle_response(context, result);
-        } else if let Some(leader) = &mut self.leader
-            && let Some(record) =
-                leader
-                    .audits
-                    .handle_response(context, &self.state, leader.revision, id, result)
+            && let Some(record) = leader
+                .audits
+                .handle_response(context, &self.state, id, result)
             && leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record))
                 .is_none()
         {

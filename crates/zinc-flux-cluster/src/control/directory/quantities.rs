@@ -1,48 +1,29 @@
 //! Decides when the directory's leader may assign the next quantity ID.
 //!
-//! Invariant: no region uses that ID for a quantity that a lossy recovery of the directory discarded,
-//! and every region and border that is still being removed has room for it.
+//! Invariant: every region and border that is still being removed has room for it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use zinc_flux_ledger::limits::{MAX_LANE_COUNT, MAX_REGION_VALUE_COUNT};
 use zinc_flux_ledger::world::WorldTopology;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
-use zinc_flux_replication::LogId;
 
-use super::leader::propose_command;
 use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::TopologyState;
-use crate::context::Context;
-use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
-use crate::message::{
-    AnyRequest, ControlError, Destination, RegionPeerRequest, RegionResponse, RequestId,
-    RequestResult, Response, TopologyChange, get_group_id,
-};
-
-const RECOVERY_INTERVAL: Duration = Duration::from_millis(100);
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::message::{ControlError, TopologyChange};
 
 #[derive(Default)]
 pub(super) struct QuantityCoordinator {
-    pending_read: Option<RequestId>,
-    /// The uncommitted entry that records discarded changes.
-    pub pending_command: Option<LogId>,
-    recovery_start_time: Option<Duration>,
-    next_recovery_time: Duration,
     /// By version, the most quantities that the world could hold before each pending removal that
     /// this leader accepted, after the region that it removes.
     max_quantity_counts: BTreeMap<u64, (Option<RegionId>, usize)>,
 }
 
 impl QuantityCoordinator {
-    /// Returns the command that adds `definition`, or why the caller must retry. `recovery_count` is
-    /// the number of lossy recoveries before the leader's term.
+    /// Returns the command that adds `definition`, or why the caller must retry.
     pub fn plan_addition(
         &self,
         state: &DirectoryState,
-        recovery_count: u64,
         definition: QuantityDefinition,
         escrow_bound: u64,
     ) -> Result<DirectoryCommand, ControlError> {
@@ -50,11 +31,6 @@ impl QuantityCoordinator {
         if state.view.world.is_some()
             && quantities.iter().all(|other| other.name != definition.name)
         {
-            if state.quantity_recovery_count != recovery_count {
-                return Err(ControlError::Unavailable(
-                    "after its lossy recovery, the directory has not read the quantities of every region yet".to_owned(),
-                ));
-            }
             // A removal may precede the command in the log.
             state.changes.topology.validate(quantities.len() + 1)?;
             for (version, _) in state
@@ -100,70 +76,6 @@ impl QuantityCoordinator {
             .retain(|version, _| pending_changes.contains_key(version));
         (self.max_quantity_counts).extend(max_count.map(|limit| (version, limit)));
     }
-
-    /// After a lossy recovery, reads the discarded quantities and changes back from the regions.
-    pub fn advance_recovery(
-        &mut self,
-        context: &mut Context,
-        state: &DirectoryState,
-        observations: &Observations,
-    ) {
-        let (view, now) = (&state.view, context.now.monotonic);
-        let is_waiting = self.pending_read.is_some() || self.pending_command.is_some();
-        if !needs_recovery(state) || is_waiting || now < self.next_recovery_time {
-            return;
-        }
-        self.next_recovery_time = now + RECOVERY_INTERVAL;
-        let mut has_all_reports = true;
-        for (region, _) in view.iter_regions() {
-            let group = get_group_id(region);
-            let status = observations.get_region_status(group);
-            if status.is_some_and(|status| {
-                usize::from(status.quantity_count) > view.get_quantities().len()
-            }) {
-                let request = AnyRequest::Region(region, RegionPeerRequest::ReadQuantities.into());
-                self.pending_read =
-                    Some(context.send_request(Destination::Leader(group), request, READ_TIMEOUT));
-                return;
-            }
-            // A leader that still has a discarded view would add that view's quantities later.
-            let report = observations
-                .get_leader(group)
-                .and_then(|node| observations.get_live_report(node));
-            has_all_reports &= status.is_some()
-                && report.is_some_and(|report| report.view_version.term == view.version.term);
-        }
-        let start_time = *self.recovery_start_time.get_or_insert(now);
-        // Any node may lead a region whose addition was discarded.
-        has_all_reports &= now >= start_time + LIVENESS_TIMEOUT
-            || observations.count_live_members(view) == view.iter_members().count();
-        let command = (state.changes.plan_recovery(view, observations, false))
-            .or_else(|| state.changes.plan_node_check(view, observations))
-            .or_else(|| {
-                has_all_reports.then(|| state.changes.plan_border_recovery(view, observations))?
-            });
-        if let Some(command) = command {
-            self.pending_command = propose_command(context, &DirectoryCommand::Topology(command));
-        } else if has_all_reports {
-            propose_command(context, &DirectoryCommand::ConfirmQuantities);
-        }
-    }
-
-    pub fn is_awaiting(&self, id: RequestId) -> bool {
-        self.pending_read == Some(id)
-    }
-
-    pub fn handle_response(&mut self, context: &mut Context, result: RequestResult) {
-        self.pending_read = None;
-        if let Ok(Response::Region(RegionResponse::Quantities(registry))) = result {
-            propose_command(context, &DirectoryCommand::RecoverQuantities(registry));
-        }
-    }
-}
-
-/// Returns whether the directory has not compared its state with all regions since a lossy recovery.
-pub(super) fn needs_recovery(state: &DirectoryState) -> bool {
-    state.quantity_recovery_count != LogId::count_lossy_recoveries(state.view.version.term)
 }
 
 fn is_removal(change: &TopologyChange) -> bool {
@@ -191,6 +103,7 @@ mod tests {
 
     use zinc_flux_ledger::StepPosition;
     use zinc_flux_ledger::world::RegionShape;
+    use zinc_flux_replication::LogId;
 
     use super::super::topology::TopologyCommand;
     use super::*;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use zinc_flux_replication::{GroupId, LogId};
+use zinc_flux_replication::GroupId;
 
 use crate::context::Context;
 use crate::control::protocol::{Outcome, send_outcome};
@@ -24,10 +24,6 @@ pub(super) enum ReadKind {
 impl ReadKind {
     pub fn from_request(request: &AnyControlRequest) -> Self {
         match request {
-            // A leader without a quorum would otherwise get changes that it cannot commit.
-            Public(ControlRequest::Conditional(revision, _)) if *revision == LogId::default() => {
-                Self::Linearizable
-            }
             Public(
                 ControlRequest::GetWorldDefinition
                 | ControlRequest::GetTopology

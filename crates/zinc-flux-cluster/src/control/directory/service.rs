@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
 use zinc_flux_ledger::world::TopologyError;
 use zinc_flux_ledger::{CommandKey, HistoryContext, QuantityId, RegionId, Removal};
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::FORMAT_VERSION;
 
 use super::leader::{DirectoryLeader, propose_command};
@@ -23,20 +23,20 @@ use crate::control::placement::{
 };
 use crate::control::protocol::{Outcome, format_nodes};
 use crate::message::AnyControlRequest::{self, Peer, Public};
-use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
+use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
     MemberState, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
 
+const UNFINISHED_RECOVERY_CAUSE: &str = "an earlier release has not finished a lossy recovery of the directory, so audits, backups, and changes of regions, borders and quantities are refused; run `zinc-flux salvage --dry-run`";
+
 /// A request whose result the directory stores under a key.
 pub(super) struct ChangeRequest {
     pub reply_to: ReplyTo,
     key: RequestKey,
     request: ControlRequest,
-    /// The only revision at which the leader may propose it.
-    expected_revision: Option<LogId>,
 }
 
 /// Returns the version of the topology change of `request`, if it is accepted and recent.
@@ -65,23 +65,6 @@ impl DirectoryLeader {
     ) -> Outcome {
         self.observations.now = context.now.monotonic;
         let view = &state.view;
-        let (expected_revision, request) = match request {
-            Public(ControlRequest::Conditional(revision, request)) if revision != self.revision => {
-                // No result is stored for a reconciliation, and no leader has the default revision.
-                if matches!(*request, ControlRequest::ReconcileDeliveries)
-                    && revision != LogId::default()
-                    && context.inbound_requests.is_resent(reply_to)
-                {
-                    let message = "the revision has changed, and an earlier copy of the request may have executed";
-                    return Err(ControlError::Unavailable(message.to_owned()));
-                }
-                return Ok(Some(ControlResponse::Revision(self.revision)));
-            }
-            Public(ControlRequest::Conditional(revision, request)) => {
-                (Some(revision), Public(*request))
-            }
-            request => (None, request),
-        };
         let (checksum, request) = match request {
             Public(ControlRequest::WithChecksum(checksum, request)) => {
                 (Some(checksum), Public(*request))
@@ -92,12 +75,9 @@ impl DirectoryLeader {
             reply_to,
             key: key.with_checksum(checksum),
             request,
-            expected_revision,
         };
         let command = match request {
             Peer(PeerRequest::SubmitReport(descriptor, report)) => {
-                // A delayed reconciliation must not log the loss of a recovery after its dry run.
-                self.revision.index += u64::from(self.has_new_recovery(&report));
                 return self.handle_report(context, state, reply_to.node, *descriptor, *report);
             }
             Peer(PeerRequest::PlaceWorld(ref input)) if !state.check_plan(&input.plan)? => {
@@ -130,25 +110,13 @@ impl DirectoryLeader {
                 );
             }
             Public(ControlRequest::AwaitTopologyChange(version)) => {
+                self.require_finished_recovery()?;
                 state.changes.check_version(version)?;
                 self.topology.add_waiter(context, reply_to, version);
                 return Ok(None);
             }
-            Public(ControlRequest::ReconcileDeliveries) => {
-                view.require_running()?;
-                // A delayed copy must not log a later loss.
-                self.revision.index += 1;
-                match expected_revision {
-                    Some(_) => (self.audits).enqueue_conditional_reconciliation(
-                        reply_to,
-                        view,
-                        &self.observations,
-                    ),
-                    None => self.audits.enqueue_reconciliation(reply_to),
-                }
-                return Ok(None);
-            }
             Public(ControlRequest::Audit { retains_state }) => {
+                self.require_finished_recovery()?;
                 view.require_running()?;
                 if retains_state {
                     self.scheduler
@@ -168,14 +136,11 @@ impl DirectoryLeader {
         Ok(None)
     }
 
-    /// Returns whether `report` is the first to show a lossy recovery of a region.
-    fn has_new_recovery(&self, report: &NodeReport) -> bool {
-        report.led_groups.iter().any(|current| {
-            let previous = self.observations.get_group_report(current.group);
-            is_region_group(current.group)
-                && LogId::count_lossy_recoveries(current.term)
-                    > previous.map_or(0, |previous| LogId::count_lossy_recoveries(previous.term))
-        })
+    fn require_finished_recovery(&self) -> Result<(), ControlError> {
+        match self.needs_salvage {
+            true => Err(ControlError::Conflict(UNFINISHED_RECOVERY_CAUSE.to_owned())),
+            false => Ok(()),
+        }
     }
 
     /// Answers `change` from the result of its key, or else proposes its command or its refusal. A
@@ -193,12 +158,6 @@ impl DirectoryLeader {
         if let Some(result) = accepted_result.or_else(|| state.request_keys.find_result(key)) {
             return self.finish_request(context, state, reply_to, &Public(change.request), result);
         }
-        if change
-            .expected_revision
-            .is_some_and(|revision| revision != self.revision)
-        {
-            return Ok(Some(ControlResponse::Revision(self.revision)));
-        }
         let mut plan = self.plan_change(state, request);
         if let (
             Ok(_),
@@ -211,11 +170,9 @@ impl DirectoryLeader {
         {
             let is_placed = |id| state.view.regions.contains_key(&id);
             match self.validate_removal(state, region, heir) {
-                // Only a lossy recovery makes the check necessary for a removal that replaces none.
-                // The addition of either region may precede it in the log.
-                Ok(None) if self.recovery_count == 0 && !(is_placed(region) && is_placed(heir)) => {
-                }
-                Err(TopologyError::UnknownRegion(_)) if self.recovery_count == 0 => {}
+                // The addition of either region may precede this removal in the log.
+                Ok(None) if !(is_placed(region) && is_placed(heir)) => {}
+                Err(TopologyError::UnknownRegion(_)) => {}
                 Ok(blocked_removal) => {
                     self.removal_checks.begin_check(
                         context,
@@ -269,7 +226,6 @@ impl DirectoryLeader {
             unix_time_ms,
             plan,
         };
-        self.revision.index += 1;
         self.propose_for_request(context, reply_to, Public(change.request), &command);
         Ok(None)
     }
@@ -301,24 +257,8 @@ impl DirectoryLeader {
         let view = &state.view;
         match request.clone() {
             ControlRequest::ChangeTopology { key, change } => {
+                self.require_finished_recovery()?;
                 self.check_change(view, &change)?;
-                if (view.is_running() && state.quantity_recovery_count != self.recovery_count)
-                    || !state.changes.unverified_regions.is_empty()
-                {
-                    return Err(ControlError::Unavailable(
-                        "after its lossy recovery, the directory has not heard from every region yet".to_owned(),
-                    ));
-                }
-                // An unknown region may have the ID of a new one, or a border with a removed one.
-                let changes_regions = match &*change {
-                    TopologyChange::Add { regions, .. } => !regions.is_empty(),
-                    change => matches!(change, TopologyChange::RemoveRegion { .. }),
-                };
-                if changes_regions
-                    && let Some(cause) = state.changes.describe_node_check(view, &self.observations)
-                {
-                    return Err(ControlError::Unavailable(cause));
-                }
                 Ok(DirectoryCommand::Topology(TopologyCommand::Accept {
                     key,
                     change,
@@ -341,8 +281,9 @@ impl DirectoryLeader {
                 definition,
                 escrow_bound,
             } => {
+                self.require_finished_recovery()?;
                 self.quantities
-                    .plan_addition(state, self.recovery_count, definition, escrow_bound)
+                    .plan_addition(state, definition, escrow_bound)
             }
             ControlRequest::CreateToken(token) => Ok(DirectoryCommand::CreateToken(token)),
             ControlRequest::RevokeToken(name) => Ok(DirectoryCommand::RevokeToken(name)),
@@ -375,6 +316,7 @@ impl DirectoryLeader {
                 CommandKey(*key)
             )));
         }
+        self.require_finished_recovery()?;
         let version = find_change_version(state, request)?
             .ok_or(ControlError::KeyExpired(CommandKey(*key)))?;
         self.topology.add_waiter(context, reply_to, version);
@@ -396,8 +338,9 @@ impl DirectoryLeader {
             topology_changes: self.topology.list_pending_changes(&state.changes),
             ..build_status(observations, view, context.config.node_id)
         };
-        let cause = &mut status.directory.blocked_cause;
-        *cause = (cause.take()).or_else(|| state.changes.describe_node_check(view, observations));
+        if self.needs_salvage {
+            status.directory.blocked_cause = Some(UNFINISHED_RECOVERY_CAUSE.to_owned());
+        }
         let shards = (view.iter_shards().zip(&mut status.shards))
             .map(|((id, _), shard)| (id.get_group(), &mut shard.group));
         let groups = (status.regions.iter_mut())
@@ -543,7 +486,7 @@ impl DirectoryLeader {
                         report.voter_nodes.contains(&node) || report.incoming_nodes.contains(&node)
                     })
         });
-        (groups.count() + state.changes.count_staged_replicas(view, node, is_live)) as u32
+        (groups.count() + state.changes.count_staged_replicas(node)) as u32
     }
 
     fn plan_member_state(

@@ -18,6 +18,7 @@ use super::request_keys::{RequestKey, RequestKeys};
 use super::topology::{TopologyCommand, TopologyState};
 use crate::control::placement::{REPLICA_COUNT, Topology};
 use crate::control::release::FormerNodes;
+use crate::legacy::count_lossy_recoveries;
 use crate::message::view_pages::PageKey;
 use crate::message::{
     AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
@@ -47,9 +48,6 @@ pub(in crate::control) struct DirectoryState {
     /// By quantity, the units with which the world started, plus the duplicates that an operator accepted.
     #[serde(skip)]
     pub(super) initial_totals: Option<Vec<u128>>,
-    /// The number of lossy recoveries after which the quantities were compared with the regions'.
-    #[serde(skip)]
-    pub(super) quantity_recovery_count: u64,
     #[serde(skip)]
     pub(super) former_nodes: FormerNodes,
 }
@@ -77,7 +75,7 @@ pub(super) enum DirectoryCommand {
     Format2CreateToken(TokenRecord),
     RevokeToken(String),
     /// Allocates an epoch above both the latest one and `observed_epoch`, which is higher after a
-    /// restore or a forced recovery.
+    /// restore.
     AllocateEpoch {
         observed_epoch: u64,
     },
@@ -96,9 +94,9 @@ pub(super) enum DirectoryCommand {
         plan: Result<Box<DirectoryCommand>, ControlError>,
     },
     AddQuantity(QuantityDefinition, u64),
-    /// Appends those quantities of a region's registry that a lossy recovery has discarded.
+    /// Appends those quantities of a region's registry that a lossy recovery has discarded. Only logs of format 3 contain it.
     RecoverQuantities(Vec<(QuantityDefinition, u64)>),
-    /// Records that no region has a quantity that the directory lacks.
+    /// Records that no region has a quantity that the directory lacks. Only logs of format 3 contain it.
     ConfirmQuantities,
     /// Sets the world's initial totals, unless it has some.
     SetInitialTotals(Vec<u128>),
@@ -124,7 +122,7 @@ pub(super) enum DirectoryCommand {
     },
     CreateToken(TokenRecord),
     /// Holds quantities, each with its baseline and its duplicated units. Adds those units to each of
-    /// the world's initial totals that still equals the baseline.
+    /// the world's initial totals that still equals the baseline. Only logs of format 3 contain it.
     RaiseInitialTotals(Vec<(QuantityId, u128, u128)>),
     /// Sets the tokens of a salvaged world, unless the world's creation has begun.
     InheritTokens(Vec<TokenRecord>),
@@ -157,11 +155,11 @@ impl DirectoryState {
             (
                 &self.request_keys,
                 &self.initial_totals,
-                self.quantity_recovery_count,
+                self.changes.recovery.quantity_recovery_count,
                 &view.move_sources,
-                &self.changes.unverified_regions,
+                &self.changes.recovery.unverified_regions,
             ),
-            &self.changes.node_check,
+            &self.changes.recovery.node_check,
             // The fields of format 4.
             &self.former_nodes,
         ))
@@ -180,13 +178,13 @@ impl DirectoryState {
                 (
                     state.request_keys,
                     state.initial_totals,
-                    state.quantity_recovery_count,
+                    state.changes.recovery.quantity_recovery_count,
                     view.move_sources,
-                    state.changes.unverified_regions,
+                    state.changes.recovery.unverified_regions,
                 ) = format_3_fields;
                 if !remainder.is_empty() {
                     let (node_check, remainder) = postcard::take_from_bytes(remainder)?;
-                    state.changes.node_check = node_check;
+                    state.changes.recovery.node_check = node_check;
                     if !remainder.is_empty() {
                         state.former_nodes = postcard::from_bytes(remainder)?;
                     }
@@ -281,7 +279,7 @@ impl DirectoryState {
                 }
             }),
             DirectoryCommand::ConfirmQuantities => {
-                self.quantity_recovery_count = LogId::count_lossy_recoveries(version.term)
+                self.changes.recovery.quantity_recovery_count = count_lossy_recoveries(version.term)
             }
             DirectoryCommand::SetInitialTotals(totals) => {
                 self.initial_totals.get_or_insert(totals);

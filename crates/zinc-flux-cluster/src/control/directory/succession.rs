@@ -17,6 +17,11 @@ use crate::message::view_pages::PageKey;
 use crate::message::{InheritedAccess, Member, MemberState, TokenRecord};
 
 impl Directory {
+    /// Returns whether a lossy recovery before `term` may have discarded changes that this replica lacks.
+    pub fn has_unfinished_recovery(&self, term: u64) -> bool {
+        self.state.changes.has_unfinished_recovery(term)
+    }
+
     /// Summarizes the state after the uncommitted `entries`, with which the log ends at `last_log_id`.
     pub fn build_summary<'a>(
         &self,

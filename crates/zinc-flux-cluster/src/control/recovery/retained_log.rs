@@ -10,8 +10,7 @@ use zinc_flux_ledger::RegionState;
 use zinc_flux_replication::{GroupId, LogId, NodeId, Replication, RetainedLogStatus};
 
 use super::{
-    RecoveryPlan, build_conflict, choose_new_nodes, list_log_ids, list_risks, plan_seal_record,
-    require_stopped_nodes,
+    RecoveryPlan, build_conflict, choose_new_nodes, list_log_ids, list_risks, require_stopped_nodes,
 };
 use crate::context::Context;
 use crate::control::Control;
@@ -81,7 +80,7 @@ pub(super) fn plan_retained_restart(
     // A tombstone of a higher term would delete the restarted replica.
     let terms = (broadcast.iter_probes()).filter_map(|(_, probe)| probe.membership_term);
     let nodes = choose_new_nodes(view, group, node, &holder_nodes, broadcast);
-    let mut steps = VecDeque::from_iter(plan_seal_record(group, &nodes, broadcast));
+    let mut steps = VecDeque::new();
     steps.push_back(RecoveryStep {
         request: PeerRequest::RestartFromRetainedLog {
             group,

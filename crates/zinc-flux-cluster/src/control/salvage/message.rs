@@ -100,6 +100,8 @@ pub(super) struct ReplicaSurvey {
     pub quorums: Quorums,
     pub voters: Vec<(NodeId, ReplicaId)>,
     pub halted_peers: Vec<RegionId>,
+    /// Whether an earlier release has left a lossy recovery of the group unfinished.
+    pub has_unfinished_recovery: bool,
 }
 
 /// What a salvage needs of the directory. A cached view lacks the fields from `definition` on.

@@ -8,6 +8,7 @@ use zinc_flux_replication::{GroupId, RejoinStatus};
 
 use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
 use super::{DirectorySummary, Freeze, SalvageRequest, SalvageResponse};
+use crate::legacy::has_unfinished_recovery;
 use crate::message::{NodeDescriptor, ShardId};
 use crate::{NodeCore, Now};
 
@@ -86,7 +87,12 @@ impl NodeCore {
         let replicas = groups.filter_map(|group| {
             let status = replication.get_group_status(group)?;
             let state = self.regions.get_state(RegionId(group.0));
+            let term = status.last_log_id.term;
             let survey = ReplicaSurvey {
+                has_unfinished_recovery: match state {
+                    Some(state) => has_unfinished_recovery(state, term),
+                    None => self.control.directory.has_unfinished_recovery(term),
+                },
                 replica_id: status.replica,
                 last_log_id: status.last_log_id,
                 applied_index: status.applied_index,

@@ -36,6 +36,8 @@ pub enum RiskCause {
     DivergentLog(NodeId),
     /// The region's link with this one is halted, so one of the two has lost commits.
     HaltedLink(RegionId),
+    /// An earlier release has restarted the group without a quorum, and has not finished that.
+    UnfinishedRecovery,
 }
 
 impl fmt::Display for RiskCause {
@@ -51,6 +53,7 @@ impl fmt::Display for RiskCause {
             ),
             Self::DivergentLog(node) => format!("node {node} knows of commits that the most recent log lacks"),
             Self::HaltedLink(peer) => format!("its link with region {peer} is halted"),
+            Self::UnfinishedRecovery => "an earlier release has not finished its lossy recovery".to_owned(),
         })
     }
 }
@@ -119,6 +122,9 @@ fn choose_log(
 }
 
 fn find_risk(best: &ReplicaSurvey, replicas: &[(NodeId, &ReplicaSurvey)]) -> Option<RiskCause> {
+    if best.has_unfinished_recovery {
+        return Some(RiskCause::UnfinishedRecovery);
+    }
     let is_ahead = |replica: &ReplicaSurvey| replica.applied_index > best.last_log_id.index;
     if let Some(&(node, _)) = replicas.iter().find(|(_, replica)| is_ahead(replica)) {
         return Some(RiskCause::DivergentLog(node));

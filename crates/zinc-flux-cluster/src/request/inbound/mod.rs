@@ -113,7 +113,7 @@ fn is_cached(result: &RequestResult, byte_count: usize) -> bool {
     match result {
         Ok(Response::Control(ControlResponse::Peer(_))) => false,
         Ok(Response::Control(_)) => byte_count <= MAX_CACHED_RESPONSE_BYTES,
-        Ok(Response::Region(RegionResponse::Committed | RegionResponse::ReconcileReply(_))) => true,
+        Ok(Response::Region(RegionResponse::Committed)) => true,
         Ok(Response::Registry(RegistryResponse::Answers(answers))) => {
             byte_count <= MAX_CACHED_RESPONSE_BYTES
                 && (answers.iter()).any(|answer| matches!(answer, ShardAnswer::Granted(..)))

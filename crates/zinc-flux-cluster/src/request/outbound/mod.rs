@@ -47,8 +47,8 @@ pub(crate) enum Requester {
     AccountLocator,
     RegionLeader(RegionId),
     DepartureReporter,
+    RecoveryReporter,
     Shard(ShardId),
-    Reconciler,
 }
 
 struct PendingRequest {

@@ -3,7 +3,11 @@
 use zinc_flux_cluster::control::MemberState;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use zinc_flux_ledger::AccountTrace;
+
+use super::placements::{DIRECTORY_NODES, REGION_1_NODES};
 use super::*;
+use crate::operator::start_world;
 
 const ADDED_REGION_COUNT: u32 = 400;
 
@@ -146,4 +150,39 @@ fn removed_nodes_hold_no_region_whose_move_is_queued() {
     let voters = replication.get_route(GroupId(0)).unwrap().voters;
     assert!(voters.contains(&NodeId(7)), "the queued move did not start");
     assert!(!is_removed, "node 7 was removed before it became a voter");
+}
+
+#[test]
+fn parcel_of_an_outdated_trace_is_not_pending_after_the_removal_of_its_border() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    for node in REGION_1_NODES {
+        cluster.kill_process(node);
+    }
+    cluster.execute_operation(REGION_0, carry_player(REGION_1));
+    let trace = (cluster.get_leader_state(REGION_0)).trace_account(PLAYER, 0, None);
+    let AccountTrace::Departed {
+        parcel: Some((parcel, _)),
+        ..
+    } = trace
+    else {
+        panic!("{trace:?}");
+    };
+    for node in REGION_1_NODES {
+        cluster.start_node(node);
+    }
+    cluster.wait_for_full_replication(0, 40);
+    cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    let trace = (cluster.get_leader_state(REGION_1)).trace_account(PLAYER, 0, Some(parcel));
+    let parcel = expect_variant!(trace, AccountTrace::BorderAbsent);
+    // The heir of a removed sender answers in its place, like region 1 here.
+    for region in BORDER {
+        let state = cluster.get_leader_state(region);
+        assert_eq!(
+            state.trace_account(PLAYER, 0, Some(parcel)),
+            state.trace_account(PLAYER, 0, None)
+        );
+    }
 }

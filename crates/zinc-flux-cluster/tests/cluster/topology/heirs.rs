@@ -2,7 +2,6 @@
 
 use zinc_flux_cluster::control::ControlError;
 
-use super::recoveries::{DIRECTORY_NODES, REGION_1_NODES, start_world_with_separate_directory};
 use super::*;
 use crate::harness::SlowPath;
 
@@ -154,68 +153,6 @@ fn removal_completes_after_its_replacement_is_refused() {
     free_capacity(&mut cluster);
     cluster.wait_for_version(version);
     assert_single_inheritance(&mut cluster, SMALL_HEIR);
-}
-
-#[test]
-fn removal_after_a_lossy_recovery_completes_after_its_replacement_is_refused() {
-    let mut cluster = start_world_with_separate_directory();
-    cluster.discard_changes(DIRECTORY_NODES, |_| {});
-    add_small_heir(&mut cluster, 0);
-    let version = refuse_replacement(&mut cluster);
-    free_capacity(&mut cluster);
-    cluster.wait_for_version(version);
-    assert_single_inheritance(&mut cluster, SMALL_HEIR);
-}
-
-/// Returns a world whose regions are not on the directory's nodes, and its blocked removal.
-fn start_blocked_removal_with_separate_directory() -> (TestCluster, u64) {
-    let mut cluster = start_world_with_separate_directory();
-    add_small_heir(&mut cluster, 0);
-    for region in [DUNGEON, SMALL_HEIR] {
-        cluster.complete_move(0, region, REGION_1_NODES);
-    }
-    let version = begin_blocked_removal(&mut cluster);
-    (cluster, version)
-}
-
-#[test]
-fn removal_before_a_lossy_recovery_completes_after_its_replacement_is_refused() {
-    let (mut cluster, version) = start_blocked_removal_with_separate_directory();
-    cluster.discard_changes(DIRECTORY_NODES, |_| {});
-    refuse_replacement_of(&mut cluster, version);
-    free_capacity(&mut cluster);
-    cluster.wait_for_version(version);
-    assert_single_inheritance(&mut cluster, SMALL_HEIR);
-}
-
-#[test]
-fn removal_gets_no_further_attempt_after_its_replacement_is_discarded() {
-    let (mut cluster, version) = start_blocked_removal_with_separate_directory();
-    let heir_nodes = [(); 3].map(|()| cluster.add_node());
-    cluster.run_for(Duration::from_secs(2));
-    cluster.complete_move(0, REGION_1, heir_nodes);
-    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
-        // This cut retains the replicas of the removed region.
-        cluster.run_audit(3, true);
-        cluster.apply_change(build_removal(DUNGEON, REGION_1));
-        heir_nodes
-            .into_iter()
-            .for_each(|node| cluster.kill_process(node));
-    });
-    free_capacity(&mut cluster);
-    cluster.run_for(Duration::from_secs(10));
-    let response = cluster.execute_control(0, ControlRequest::AwaitTopologyChange(version));
-    let progress = expect_variant!(response.unwrap(), ControlResponse::TopologyChange);
-    let pending_work = progress.pending_work.unwrap();
-    assert!(
-        pending_work.contains("has discarded another heir"),
-        "{pending_work}"
-    );
-    heir_nodes
-        .into_iter()
-        .for_each(|node| cluster.start_node(node));
-    cluster.wait_for_version(version);
-    assert_single_inheritance(&mut cluster, REGION_1);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Carries to a region whose removal is complete.
 
-use super::recoveries::{DIRECTORY_NODES, REGION_1_NODES, start_world_with_separate_directory};
+use super::placements::{DIRECTORY_NODES, REGION_1_NODES, start_world_with_separate_directory};
 use super::*;
 
 /// Removes an unrelated region after `inject_fault`, and then asserts that region 0 refuses a carry to it.

@@ -14,7 +14,7 @@ use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
 use crate::trade::SettledOfferIds;
 use crate::{
-    AccountId, AssetSelection, Assets, Location, LostOffer, MadeOffer, Notice, NoticeKind, OfferId,
+    AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind, OfferId,
     OfferTerms, Refusal, RegionId,
 };
 
@@ -193,19 +193,6 @@ impl Execution<'_> {
             from_account,
             to_account,
             kind: MessageKind::Cancellation { offer, nonce },
-            assets: Assets::default(),
-        })
-    }
-
-    /// Sends the account of `lost`, wherever it is, an outcome without assets.
-    pub fn settle_lost_offer(&mut self, lost: LostOffer) -> Result<(), Refusal> {
-        self.post_message(Message {
-            from_account: lost.to_account,
-            to_account: lost.account,
-            kind: MessageKind::Settlement {
-                offer: lost.offer,
-                outcome: NoticeKind::OfferLost,
-            },
             assets: Assets::default(),
         })
     }

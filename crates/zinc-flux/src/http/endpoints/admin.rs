@@ -1,15 +1,14 @@
-//! Changes to nodes, regions and links.
+//! Changes to nodes and regions.
 
 use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    CheckResult, LinkDiscrepancy, MoveProgress, MoveRequest, NodeProgress, NodeState,
-    NodeStateRequest, ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest,
-    ReplicaLog, ScanRequest, TickRateRequest,
+    CheckResult, MoveProgress, MoveRequest, NodeProgress, NodeState, NodeStateRequest,
+    RecoveryReport, RecoveryRequest, ReplicaLog, ScanRequest, TickRateRequest,
 };
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestError, ShardId};
+use zinc_flux_cluster::{GroupId, RegionRequest, Request, RequestError, ShardId};
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, TickRate};
 
@@ -232,41 +231,5 @@ async fn recover_group(
         risks: report.risks,
         is_applied: report.is_applied,
         term: report.term,
-    }))
-}
-
-/// Resumes a halted border and logs any discrepancy as a source or a sink.
-#[utoipa::path(post, path = "/v1/regions/{region}/links/{peer}/reconcile",
-    request_body = RepairRequest, params(RevisionQuery),
-    responses((status = OK, body = ReconciliationReport)))]
-pub async fn reconcile_link(
-    Extension(session): Extension<Session>,
-    Path((region, peer)): Path<(u32, u32)>,
-    Query(query): Query<RevisionQuery>,
-    JsonBody(body): JsonBody<RepairRequest>,
-) -> JsonResult<ReconciliationReport> {
-    let request = RegionRequest::ReconcileLink {
-        peer: RegionId(peer),
-        is_dry_run: body.dry_run,
-    };
-    let (revision, response) = query
-        .send_reconciliation(&session, region, request, body.dry_run)
-        .await?;
-    expect_response!(RegionResponse::Reconciliation(report) = response);
-    let discrepancies = report
-        .discrepancies
-        .iter()
-        .map(|discrepancy| LinkDiscrepancy {
-            from: discrepancy.from.0,
-            to: discrepancy.to.0,
-            quantity: session.get_registry().get_label(discrepancy.quantity),
-            sources: discrepancy.source_total.into(),
-            sinks: discrepancy.sink_total.into(),
-        });
-    Ok(Json(ReconciliationReport {
-        revision: format_revision(revision),
-        was_halted: report.was_halted,
-        is_applied: report.is_applied,
-        discrepancies: discrepancies.collect(),
     }))
 }

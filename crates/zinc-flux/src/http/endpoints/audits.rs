@@ -12,15 +12,13 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{
-    Audit, AuditList, AuditRequest, DeliveryReconciliation, DeliveryRepairRequest, Drift,
-    QuantityBalance, ReasonTotal, RegionCut, Scope,
+    Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
 };
 use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
 
-use super::keyed::{RevisionQuery, format_revision, read_directory_revision};
-use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
+use super::{ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
 
 /// Takes and checks a cut. `retains_state` also needs the `admin` scope.
 #[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
@@ -48,53 +46,6 @@ pub async fn run_audit(
         topology_version: Some(topology_version),
         regions: Some(regions),
         ..encode_audit(&record)
-    }))
-}
-
-/// Logs what a lossy recovery has duplicated or lost in deliveries as a source or a sink.
-#[utoipa::path(post, path = "/v1/deliveries/reconcile",
-    request_body = Option<DeliveryRepairRequest>, params(RevisionQuery),
-    responses((status = OK, body = DeliveryReconciliation)))]
-pub async fn reconcile_deliveries(
-    Extension(session): Extension<Session>,
-    Query(query): Query<RevisionQuery>,
-    JsonBody(body): JsonBody<Option<DeliveryRepairRequest>>,
-) -> JsonResult<DeliveryReconciliation> {
-    let is_dry_run = body.is_some_and(|body| body.dry_run);
-    let request = match is_dry_run {
-        true => ControlRequest::Audit {
-            retains_state: false,
-        },
-        false => ControlRequest::ReconcileDeliveries,
-    };
-    let response = query.send_control_repair(&session, request, is_dry_run);
-    expect_response!(ControlResponse::Audit(record) = response.await?);
-    if let Some(region) = record.result.missing_regions.first() {
-        let detail = format!("region {region} did not answer the audit");
-        return Err(ApiError::from_unavailable(detail));
-    }
-    let (mut surpluses, mut lost_totals) = (record.result.list_delivery_surpluses(), Vec::new());
-    for (quantity, total) in record.result.list_lost_totals() {
-        match total {
-            audit::LostTotal::Initial(units) => lost_totals.push((quantity, units.into())),
-            audit::LostTotal::NetOutflow(units) => surpluses.push((quantity, units)),
-        }
-    }
-    let surpluses = (surpluses.into_iter()).map(|(quantity, surplus)| (quantity, Drift(surplus)));
-    let duplicated_totals = (record.result.list_duplicated_totals().into_iter())
-        .map(|(quantity, _, units)| (quantity, units.into()));
-    // It is read last, so that other changes during a long audit do not outdate it.
-    let revision = match is_dry_run {
-        true => Some(format_revision(read_directory_revision(&session).await?)),
-        false => None,
-    };
-    Ok(Json(DeliveryReconciliation {
-        revision,
-        surpluses: session.get_registry().key_by_name(surpluses)?,
-        lost_initial_totals: session
-            .get_registry()
-            .key_by_name(lost_totals.into_iter())?,
-        duplicated_initial_totals: session.get_registry().key_by_name(duplicated_totals)?,
     }))
 }
 

@@ -8,9 +8,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::CommandKey;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
-use zinc_flux_cluster::{LogId, RegionRequest, RegionResponse};
+use zinc_flux_cluster::{LogId, RegionRequest};
 
-use super::{ApiError, ApiResult, Session, expect_response};
+use super::{ApiError, ApiResult, Session};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -82,7 +82,7 @@ impl RevisionQuery {
         })
     }
 
-    /// Sends the `RecoverGroup` or `ReconcileDeliveries` in `request`, or its dry run.
+    /// Sends the `RecoverGroup` in `request`, or its dry run.
     pub(super) async fn send_control_repair(
         &self,
         session: &Session,
@@ -98,31 +98,6 @@ impl RevisionQuery {
             response => Ok(response),
         }
     }
-
-    /// Sends the `ReconcileLink` in `request`, and also returns the revision at which it began.
-    pub(super) async fn send_reconciliation(
-        &self,
-        session: &Session,
-        region: u32,
-        request: RegionRequest,
-        is_dry_run: bool,
-    ) -> ApiResult<(LogId, RegionResponse)> {
-        let revision = match self.parse_revision(is_dry_run)? {
-            Some(revision) => revision,
-            None => {
-                let read = RegionRequest::Conditional(LogId::default(), request.clone().into());
-                expect_response!(
-                    RegionResponse::Revision(revision) = session.call_region(region, read).await?
-                );
-                revision
-            }
-        };
-        let request = RegionRequest::Conditional(revision, request.into());
-        match session.call_region(region, request).await? {
-            RegionResponse::Revision(current) => Err(create_revision_error(current)),
-            response => Ok((revision, response)),
-        }
-    }
 }
 
 pub(super) fn format_revision(revision: LogId) -> String {
@@ -135,11 +110,4 @@ fn create_revision_error(current: LogId) -> ApiError {
         format_revision(current)
     );
     ApiError::new(StatusCode::CONFLICT, "revision_changed", detail)
-}
-
-pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogId> {
-    // No leader has the default revision.
-    let request = ControlRequest::Conditional(LogId::default(), ControlRequest::GetTopology.into());
-    expect_response!(ControlResponse::Revision(revision) = session.call_control(request).await?);
-    Ok(revision)
 }

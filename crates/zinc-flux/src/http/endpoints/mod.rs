@@ -8,7 +8,6 @@ pub(super) mod health;
 mod keyed;
 pub(super) mod map;
 pub(super) mod metrics;
-pub(super) mod offers;
 pub(super) mod reads;
 pub(super) mod salvage;
 pub(super) mod status;

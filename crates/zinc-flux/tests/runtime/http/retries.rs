@@ -297,45 +297,16 @@ async fn repair_runs_only_for_the_revision_of_its_dry_run() {
             .fetch_answer(cluster)
             .await
     };
-    for path in ["/v1/regions/0/links/1/reconcile", "/v1/regions/0/recover"] {
-        let mut body = json!({"dry_run": true});
-        if path.ends_with("recover") {
-            cluster.nodes.truncate(1);
-            body = json!({"dry_run": true, "accept_data_loss": true, "stopped_nodes": [1, 2]});
-        }
-        let (status, report) = post(&cluster, path.into(), body.clone()).await;
-        assert_eq!(status, 200, "{report}");
-        body["dry_run"] = false.into();
-        let answer = post(&cluster, format!("{path}?revision=999-0"), body.clone()).await;
-        assert_problem(&answer, 409, "the revision has changed");
-        let answer = post(&cluster, format!("{path}?revision=x"), body.clone()).await;
-        assert_problem(&answer, 400, "is not the revision of a report");
-        let answer = post(&cluster, format!("{path}?revison=999-0"), body.clone()).await;
-        assert_problem(&answer, 400, "unknown field `revison`");
-        if !path.ends_with("recover") {
-            let revision = report["revision"].as_str().unwrap();
-            let answer = post(&cluster, format!("{path}?revision={revision}"), body).await;
-            assert_eq!(answer, (200, report));
-        }
-    }
-}
-
-#[tokio::test]
-async fn reconciliation_of_deliveries_outdates_the_revision_of_its_dry_run() {
-    let cluster = HttpCluster::start(1);
-    let post = async |query: &str, body: Value| {
-        let path = format!("/v1/deliveries/reconcile{query}");
-        KeyedRequest(Method::POST, path, body)
-            .fetch_answer(&cluster)
-            .await
-    };
-    let (status, report) = post("", json!({"dry_run": true})).await;
+    let path = "/v1/regions/0/recover";
+    cluster.nodes.truncate(1);
+    let mut body = json!({"dry_run": true, "accept_data_loss": true, "stopped_nodes": [1, 2]});
+    let (status, report) = post(&cluster, path.into(), body.clone()).await;
     assert_eq!(status, 200, "{report}");
-    let query = format!("?revision={}", report["revision"].as_str().unwrap());
-    assert_eq!(post(&query, Value::Null).await.0, 200);
-    assert_problem(
-        &post(&query, json!({})).await,
-        409,
-        "the revision has changed",
-    );
+    body["dry_run"] = false.into();
+    let answer = post(&cluster, format!("{path}?revision=999-0"), body.clone()).await;
+    assert_problem(&answer, 409, "the revision has changed");
+    let answer = post(&cluster, format!("{path}?revision=x"), body.clone()).await;
+    assert_problem(&answer, 400, "is not the revision of a report");
+    let answer = post(&cluster, format!("{path}?revison=999-0"), body.clone()).await;
+    assert_problem(&answer, 400, "unknown field `revison`");
 }

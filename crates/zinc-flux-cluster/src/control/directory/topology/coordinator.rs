@@ -7,15 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_ledger::{RegionId, Removal};
 use zinc_flux_replication::LogId;
 
 use super::phases::{PendingChange, Phase};
-use super::round::{Round, RoundInput};
-use super::seal_broadcast::SealBroadcast;
+use super::round::{Round, RoundInput, StagingProgress};
 use super::state::{TopologyCommand, TopologyState};
 use crate::context::Context;
-use crate::message::{ChangeProgress, ControlResponse, RequestId, RequestResult, TopologyChange};
+use crate::message::{ChangeProgress, ControlResponse, RequestId, RequestResult};
 use crate::request::{ReplyTo, compute_backoff};
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
@@ -40,17 +38,10 @@ struct Run {
     view_version: LogId,
     round_count: u32,
     round_start_time: Duration,
-    /// `None` during a round or a broadcast, and after a round has produced a command.
+    /// `None` during a round, and after a round has produced a command.
     next_round_time: Option<Duration>,
     round: Option<Round>,
-    /// It precedes the first round of `Inherit`.
-    seal_broadcast: SealBroadcast,
-    /// Takes the place of an addition while its rounds remove the links that have its borders' ends.
-    stale_link_removal: Option<PendingChange>,
-    replicated_regions: BTreeSet<RegionId>,
-    election_deadline: Option<Duration>,
-    /// The greatest `transfer_duration` of its rounds.
-    transfer_duration: Duration,
+    staging: StagingProgress,
     obstacle: Option<String>,
 }
 
@@ -96,7 +87,7 @@ impl TopologyCoordinator {
             && let Some(run) = self.runs.get_mut(version)
         {
             *run = Run {
-                replicated_regions: std::mem::take(&mut run.replicated_regions),
+                staging: run.staging.take_replicated_regions(),
                 ..Run::new(now)
             };
         } else if let TopologyCommand::SkipInheritanceAttempts(position, _) = command
@@ -152,9 +143,7 @@ impl TopologyCoordinator {
         let runs = self.runs.iter_mut();
         runs.filter_map(|(&version, run)| {
             let pending = &state.pending_changes[&version];
-            let may_be_rewound = state.may_be_rewound(input.view, version);
             if is_cut_waiting
-                && !may_be_rewound
                 && pending.get_phase() == Some(Phase::Stage)
                 && pending.attempts.is_empty()
                 && run.next_round_time.is_some()
@@ -165,29 +154,7 @@ impl TopologyCoordinator {
                 );
                 return None;
             }
-            let command = run.advance(context, input, (version, pending), may_be_rewound)?;
-            // An heir may report a region that this addition would activate again.
-            if may_be_rewound && pending.get_phase() == Some(Phase::Stage) {
-                if let Some(obstacle) = state.describe_node_check(input.view, input.observations) {
-                    run.schedule_round(now, obstacle);
-                    return None;
-                }
-                if let Some(region) = state.unverified_regions.first() {
-                    let obstacle = format!(
-                        "region {region} has had no leader since the directory's lossy recovery"
-                    );
-                    run.schedule_round(now, obstacle);
-                    return None;
-                }
-                let is_recovered = !input.needs_recovery;
-                if (state.plan_recovery(input.view, input.observations, is_recovered)).is_some() {
-                    let obstacle =
-                        "the directory is recording changes that its lossy recovery has discarded";
-                    run.schedule_round(now, obstacle.to_owned());
-                    return None;
-                }
-            }
-            Some(command)
+            run.advance(context, input, (version, pending))
         })
         .collect()
     }
@@ -207,9 +174,9 @@ impl TopologyCoordinator {
 
     fn find_version(&self, id: RequestId) -> Option<u64> {
         let awaits_response = |run: &Run| {
-            run.seal_broadcast.is_awaiting(id)
-                || (run.round.as_ref())
-                    .is_some_and(|round| round.pending_requests.contains_key(&id))
+            run.round
+                .as_ref()
+                .is_some_and(|round| round.is_awaiting(id))
         };
         self.runs
             .iter()
@@ -232,18 +199,9 @@ impl TopologyCoordinator {
         if let Some(version) = self.find_version(id)
             && let Some(pending) = state.pending_changes.get(&version)
             && let Some(run) = self.runs.get_mut(&version)
+            && let Some(round) = &mut run.round
         {
-            if let Some(round) = &mut run.round {
-                let pending = run.stale_link_removal.as_ref().unwrap_or(pending);
-                round.handle_response(context, input, pending, id, result);
-            } else if run.seal_broadcast.handle_response(id, result.is_ok()) {
-                let now = context.now.monotonic;
-                if run.seal_broadcast.is_successful() {
-                    run.next_round_time = Some(now);
-                } else {
-                    run.schedule_round(now, "too few nodes have recorded the seal".to_owned());
-                }
-            }
+            round.handle_response(context, input, pending, id, result);
         }
     }
 
@@ -289,7 +247,6 @@ impl Run {
         context: &mut Context,
         input: RoundInput,
         (version, pending): (u64, &PendingChange),
-        may_be_rewound: bool,
     ) -> Option<TopologyCommand> {
         let now = context.now.monotonic;
         if self.next_round_time.take_if(|time| *time <= now).is_some() {
@@ -308,17 +265,6 @@ impl Run {
                 self.schedule_round(now, format!("node {node} has not received the new regions"));
                 return None;
             }
-            if let (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir }) =
-                (pending.get_phase(), &*pending.change)
-                && !self.seal_broadcast.is_successful()
-            {
-                let removal = Removal { version, heir };
-                self.seal_broadcast = SealBroadcast::new(context, input.view, region, removal);
-                return None;
-            }
-            let round = self.round.insert(Round::default());
-            round.replicated_regions = std::mem::take(&mut self.replicated_regions);
-            round.election_deadline = self.election_deadline;
             let attempt_count = pending
                 .attempts
                 .values()
@@ -330,57 +276,32 @@ impl Run {
                 attempt_count.unwrap_or(0),
             );
             // A region crosses the path to its creator, and then those to the other replicas.
-            let timeout = timeout + 2 * self.transfer_duration;
+            let timeout = timeout + 2 * self.staging.transfer_duration;
             let renews_attempts =
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
-            round.removes_stale_links = self.stale_link_removal.is_some();
-            let change = (version, self.stale_link_removal.as_ref().unwrap_or(pending));
-            round.send_requests(context, input, change, renews_attempts, may_be_rewound);
+            let staging = std::mem::take(&mut self.staging);
+            self.round = Some(Round::begin(
+                context,
+                input,
+                (version, pending),
+                staging,
+                renews_attempts,
+            ));
         }
         if let Some(round) = &self.round {
-            round.renew_lease(context, input, pending);
+            round.renew_lease(context);
         }
         if now >= self.round_start_time + SLOW_ROUND_DURATION
-            && let Some(region) =
-                (self.round.iter()).find_map(|round| round.pending_requests.values().next())
+            && let Some(region) = self.round.as_ref().and_then(Round::find_awaited_region)
         {
             self.obstacle = Some(format!(
                 "region {region} has not answered for {SLOW_ROUND_DURATION:?}; it is unreachable, or the contents are still in transit"
             ));
         }
-        let mut round = self
-            .round
-            .take_if(|round| round.pending_requests.is_empty())?;
-        self.replicated_regions = std::mem::take(&mut round.replicated_regions);
-        self.election_deadline = round.election_deadline;
-        self.transfer_duration = self.transfer_duration.max(round.transfer_duration);
-        if let Some(removal) = self.stale_link_removal.take() {
-            self.finish_removal_round(now, round, removal);
-            return None;
-        }
-        // A recorded removal may have deleted the borders during the round.
-        if round.has_stale_link
-            && let Some(&border) = pending.borders.first()
-        {
-            let change = TopologyChange::RemoveBorder(border);
-            let borders = pending.borders.clone();
-            self.stale_link_removal = Some(PendingChange::new(0, change.into(), borders));
-        }
-        round
-            .finish(pending)
+        let round = (self.round).take_if(|round| round.find_awaited_region().is_none())?;
+        (round.finish(pending, &mut self.staging))
             .map_err(|obstacle| self.schedule_round(now, obstacle))
             .ok()
-    }
-
-    /// Continues the `removal` of stale links with its next phase. After its last phase or a failure,
-    /// the addition is tried again. No progress is logged, because every step can be repeated.
-    fn finish_removal_round(&mut self, now: Duration, round: Round, mut removal: PendingChange) {
-        if let Err(obstacle) = round.finish(&removal) {
-            return self.schedule_round(now, obstacle);
-        }
-        removal.phase_index += 1;
-        self.stale_link_removal = removal.get_phase().is_some().then_some(removal);
-        self.next_round_time = Some(now);
     }
 
     fn schedule_round(&mut self, now: Duration, obstacle: String) {

@@ -4,14 +4,12 @@
 //! starts the next. Every request of a phase is idempotent, so a new leader only repeats that phase.
 
 mod coordinator;
-mod inheritance;
-mod node_check;
+mod cut_membership;
+mod legacy;
 mod pending_additions;
 mod phases;
-mod recovery;
 mod removal_check;
 mod round;
-mod seal_broadcast;
 mod staging;
 mod state;
 

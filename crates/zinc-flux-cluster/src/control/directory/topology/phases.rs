@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{AccountId, LinkDefinition, RegionId, StepAction};
 use zinc_flux_replication::LogId;
 
+use crate::legacy::count_lossy_recoveries;
 use crate::message::{MAX_BATCH_COMMAND_COUNT, ReplicaNodes, TopologyChange};
 
 /// The terms that separate two attempts to create a region.
@@ -49,7 +50,7 @@ impl Attempt {
     /// Returns the lowest number of an attempt that begins at `view_version`. A discarded addition of
     /// the same ID may have left staged replicas with other contents, which must yield to it.
     pub fn get_first_number(view_version: LogId) -> u32 {
-        LogId::count_lossy_recoveries(view_version.term) as u32 * ATTEMPT_COUNT_PER_RECOVERY + 1
+        count_lossy_recoveries(view_version.term) as u32 * ATTEMPT_COUNT_PER_RECOVERY + 1
     }
 
     pub fn get_first_term(&self) -> u64 {

@@ -8,11 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::{Occupancy, RegionId, Removal, StepAction, StepPosition, TopologyStep};
-use zinc_flux_replication::LogId;
+use zinc_flux_ledger::{Occupancy, RegionId, Removal, StepAction, StepPosition};
 
 use super::round::RoundInput;
-use super::state::TopologyState;
 use crate::context::Context;
 use crate::message::{
     AnyRequest, ControlError, Destination, RegionPeerRequest, RegionResponse, RequestId,
@@ -20,9 +18,6 @@ use crate::message::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// Exceeds the attempts of `Inherit` that one lossy recovery may have discarded. Each needs a request
-/// for a replacement.
-const STEP_COUNT_PER_RECOVERY: u32 = 1 << 20;
 /// Further removals are refused until some checks have ended.
 const MAX_CHECK_COUNT: usize = 1024;
 
@@ -36,8 +31,8 @@ struct Check<T> {
     pending_requests: BTreeMap<RequestId, RegionId>,
     /// `None` once the sizes have been compared.
     occupancies: Option<BTreeMap<RegionId, Occupancy>>,
-    /// The removals that may still give the region to their heirs.
-    previous_removals: Vec<Removal>,
+    /// The heir of the removal that this one replaces.
+    previous_heir: Option<RegionId>,
     result: CheckResult,
 }
 
@@ -70,7 +65,7 @@ impl<T> RemovalChecks<T> {
             heir,
             pending_requests: BTreeMap::new(),
             occupancies: Some(BTreeMap::new()),
-            previous_removals: Vec::from_iter(blocked_removal.map(|(removal, _)| removal)),
+            previous_heir: blocked_removal.map(|(removal, _)| removal.heir),
             result: Ok(blocked_removal.map(|(removal, step_index)| StepPosition {
                 version: removal.version,
                 step_index,
@@ -95,7 +90,6 @@ impl<T> RemovalChecks<T> {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        state: &TopologyState,
         input: RoundInput,
         id: RequestId,
         result: RequestResult,
@@ -103,14 +97,12 @@ impl<T> RemovalChecks<T> {
         let index = self.find_index(id)?;
         let check = &mut self.0[index];
         let addressee = check.pending_requests.remove(&id)?;
-        check.record_response(input.view.version, addressee, result);
+        check.record_response(addressee, result);
         if check.pending_requests.is_empty()
             && let Some(occupancies) = check.occupancies.take()
         {
             check.compare_sizes(occupancies);
-            if check.result.is_ok() {
-                check.exclude_previous_heirs(context, state, input);
-            }
+            check.exclude_previous_heir(context, input);
         }
         check.pending_requests.is_empty().then(|| {
             let check = self.0.remove(index);
@@ -140,41 +132,25 @@ impl<T> Check<T> {
         self.pending_requests.insert(id, region);
     }
 
-    fn record_response(&mut self, view_version: LogId, addressee: RegionId, result: RequestResult) {
-        let region = self.region;
-        let has_recovered = LogId::count_lossy_recoveries(view_version.term) > 0;
-        let message = match (&mut self.occupancies, result) {
-            (
-                Some(occupancies),
-                Ok(Response::Region(RegionResponse::Occupancy(occupancy, removal, _))),
-            ) => {
+    fn record_response(&mut self, addressee: RegionId, result: RequestResult) {
+        match (&mut self.occupancies, result) {
+            (Some(occupancies), Ok(Response::Region(RegionResponse::Occupancy(occupancy)))) => {
                 occupancies.insert(addressee, occupancy);
-                let is_new = |removal: &Removal| !self.previous_removals.contains(removal);
-                // Without a lossy recovery, the directory has every removal, and this one may be in progress.
-                let removal = removal
-                    .filter(|removal| has_recovered && addressee == region && is_new(removal));
-                return self.previous_removals.extend(removal);
             }
-            (Some(_), Err(error)) if addressee == region && has_recovered => {
-                format!(
-                    "a lossy recovery of the directory may have discarded a removal of region {region}, which has not answered: {error}"
-                )
+            (None, Err(error)) => {
+                self.result = Err(ControlError::Unavailable(format!(
+                    "an earlier removal of region {} has heir {addressee}, which has not released it: {error}",
+                    self.region
+                )));
             }
-            (None, Err(error)) => format!(
-                "an earlier removal of region {region} has heir {addressee}, which has not released it: {error}"
-            ),
-            _ => return,
-        };
-        self.result = Err(ControlError::Unavailable(message));
+            _ => {}
+        }
     }
 
     fn compare_sizes(&mut self, mut occupancies: BTreeMap<RegionId, Occupancy>) {
         let (region, heir) = (self.region, self.heir);
         // The sizes of a previous heir may include the region already.
-        if self
-            .previous_removals
-            .iter()
-            .all(|removal| removal.heir != heir)
+        if self.previous_heir != Some(heir)
             && let (Some(heir_sizes), Some(sizes)) =
                 (occupancies.remove(&heir), occupancies.get(&region))
             && let Err(error) = heir_sizes.check_inheritance(sizes)
@@ -185,41 +161,10 @@ impl<T> Check<T> {
         }
     }
 
-    fn exclude_previous_heirs(
-        &mut self,
-        context: &mut Context,
-        state: &TopologyState,
-        input: RoundInput,
-    ) {
-        for Removal { version, heir } in std::mem::take(&mut self.previous_removals) {
-            // The heir of a removed heir reports the inheritances of both.
-            if input.view.removals.regions.contains(heir) {
-                continue;
-            }
-            // No other change has this version, and the heir's earlier ones are complete.
-            let step_index = match self.result {
-                Ok(Some(position)) if position.version == version => {
-                    let mut discarded_step_index = 0;
-                    if state.may_be_rewound(input.view, version) {
-                        let recovery_count = LogId::count_lossy_recoveries(input.view.version.term);
-                        discarded_step_index =
-                            (recovery_count as u32).saturating_mul(STEP_COUNT_PER_RECOVERY);
-                    }
-                    position.step_index.max(discarded_step_index)
-                }
-                // A lossy recovery has discarded that removal, so it gets no further attempt.
-                _ => u32::MAX,
-            };
-            let step = TopologyStep {
-                position: StepPosition {
-                    version,
-                    step_index,
-                },
-                marker: input.marker,
-                registry: input.view.list_registry(),
-                action: StepAction::ExcludeInheritance(self.region),
-            };
-            self.send_request(context, heir, RegionPeerRequest::ExecuteStep(step.into()));
+    fn exclude_previous_heir(&mut self, context: &mut Context, input: RoundInput) {
+        if let (Some(heir), &Ok(Some(position))) = (self.previous_heir, &self.result) {
+            let step = input.build_step(position, StepAction::ExcludeInheritance(self.region));
+            self.send_request(context, heir, RegionPeerRequest::ExecuteStep(step));
         }
     }
 }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
 use zinc_flux_ledger::{HistoryContext, RegionContents, RegionDefinition, RegionState};
-use zinc_flux_replication::{LogId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::control::placement::{REPLICA_COUNT, Topology};
+use crate::legacy::count_lossy_recoveries;
 use crate::message::{
     ClusterView, MAX_TOPOLOGY_CHANGE_BYTES, MemberState, NewRegion, ReplicaNodes, TopologyChange,
     get_group_id,
@@ -48,7 +49,7 @@ pub(super) fn continue_history(
         .filter_map(|(region, _)| observations.get_region_status(get_group_id(region)))
         .peekable();
     statuses.peek().ok_or("no other region has reported yet")?;
-    if LogId::count_lossy_recoveries(view.version.term) > 0
+    if count_lossy_recoveries(view.version.term) > 0
         || statuses.any(|status| status.has_discarded_history)
     {
         state.skip_discarded_numbers(HistoryContext {
@@ -145,12 +146,4 @@ pub(super) fn choose_nodes(
     };
     let best_set = sets.filter_map(rank_set).min();
     Some(best_set.or_else(|| rank_set(&view.directory_nodes))?.3)
-}
-
-/// Returns the placement of a region that has `voter_nodes`, some of which `view` may lack.
-pub(super) fn complete_nodes(view: &ClusterView, voter_nodes: &[NodeId]) -> ReplicaNodes {
-    let members = Vec::from_iter(view.iter_members().map(|(node, _)| node));
-    let voters = voter_nodes.iter().filter(|node| members.contains(node));
-    let topology = Topology::new(&view.members);
-    topology.fill_set(topology.extend_set(ReplicaNodes::new(), voters), &members)
 }

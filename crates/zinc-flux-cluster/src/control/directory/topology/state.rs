@@ -13,9 +13,9 @@ use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
 use zinc_flux_ledger::{AccountId, CommandKey, RegionId, Removal, StepPosition};
 use zinc_flux_replication::{LogId, NodeId};
 
-use super::node_check::NodeCheck;
+use super::legacy::{DiscardedChanges, RECOVERY_VERSION_INCREMENT, RecoveryProgress};
 use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
-use super::recovery::DiscardedChanges;
+use crate::legacy::count_lossy_recoveries;
 use crate::message::view_pages::PageKey;
 use crate::message::{ChangeProgress, ClusterView, ControlError, TopologyChange};
 
@@ -25,10 +25,6 @@ const MAX_PENDING_CHANGE_COUNT: usize = 64;
 const MAX_COMPLETE_CHANGE_COUNT: usize = 1024;
 /// The length at which an entry of format 2 truncates the skipped accounts.
 const FORMAT_2_SKIPPED_ACCOUNT_COUNT: usize = 64;
-/// Exceeds the number of versions that a lossy recovery of the directory may have discarded.
-const RECOVERY_VERSION_INCREMENT: u64 = 1 << 20;
-/// Exceeds every version in a world of format 2, whose restore may have started below its regions' steps.
-const FORMAT_2_VERSION_LIMIT: u64 = 1_000_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub(in super::super) enum TopologyCommand {
@@ -52,6 +48,7 @@ pub(in super::super) enum TopologyCommand {
     },
     /// Raises the topology's version to at least this one.
     SkipVersions(u64),
+    /// Only logs of format 3 contain it.
     Recover(DiscardedChanges),
     /// Like `ReplaceRemoval` without `check_replacement_order`. Only early logs of format 3 contain it.
     UncheckedReplaceRemoval {
@@ -61,11 +58,11 @@ pub(in super::super) enum TopologyCommand {
     },
     /// Like `SkipInheritanceAttempts` with the position's own index. Only early logs of format 3 contain it.
     RenewInheritance(StepPosition),
-    /// Begins the check of the nodes, once per lossy recovery. It names the proposing leader.
+    /// Only logs of format 3 contain it.
     BeginNodeCheck(NodeId),
-    /// Ends the check that follows this many lossy recoveries.
+    /// Only logs of format 3 contain it.
     FinishNodeCheck(u64),
-    /// Forgets an unverified region whose leader shows that its activation was never committed.
+    /// Only logs of format 3 contain it.
     DropStagedRegion(RegionId),
     /// Moves the inheritance at this position behind the step index up to which its heir has excluded
     /// it, unless a replacement was accepted first.
@@ -87,11 +84,8 @@ pub(in super::super) struct TopologyState {
     complete_changes: VecDeque<(ChangeKey, ChangeProgress)>,
     /// The number of lossy recoveries before the latest accepted change.
     pub(super) recovery_count: u64,
-    /// The regions of discarded additions whose borders are unknown until their leaders report.
     #[serde(skip)]
-    pub unverified_regions: BTreeSet<RegionId>,
-    #[serde(skip)]
-    pub node_check: NodeCheck,
+    pub recovery: RecoveryProgress,
 }
 
 impl TopologyState {
@@ -117,25 +111,18 @@ impl TopologyState {
         }
     }
 
-    /// Returns the version of an incomplete addition whose regions or borders a new cut would include,
-    /// or whose regions may have served before a lossy recovery.
-    pub fn find_partial_addition(&self, view: &ClusterView) -> Option<u64> {
+    /// Returns the version of an incomplete addition whose regions or borders a new cut would include.
+    pub fn find_partial_addition(&self) -> Option<u64> {
         self.pending_changes.iter().find_map(|(&version, pending)| {
             let is_addition = matches!(*pending.change, TopologyChange::Add { .. });
-            let may_have_served =
-                pending.get_phase() != Some(Phase::Stage) || self.may_be_rewound(view, version);
-            (is_addition && may_have_served).then_some(version)
+            (is_addition && pending.get_phase() != Some(Phase::Stage)).then_some(version)
         })
     }
 
-    /// Counts the new regions that are staged on `node`, and so are in no view yet. An addition that
-    /// may be rewound waits for the removal of a silent node, so it counts only if `is_live`.
-    pub fn count_staged_replicas(&self, view: &ClusterView, node: NodeId, is_live: bool) -> usize {
+    /// Counts the new regions that are staged on `node`, and so are in no view yet.
+    pub fn count_staged_replicas(&self, node: NodeId) -> usize {
         (self.pending_changes.iter())
-            .filter(|&(&version, pending)| {
-                pending.get_phase() == Some(Phase::Stage)
-                    && (is_live || !self.may_be_rewound(view, version))
-            })
+            .filter(|(_, pending)| pending.get_phase() == Some(Phase::Stage))
             .flat_map(|(_, pending)| pending.attempts.values())
             .filter(|attempt| attempt.nodes.contains(&node))
             .count()
@@ -158,26 +145,6 @@ impl TopologyState {
                 _ => None,
             }
         })
-    }
-
-    /// Returns whether the pending change with `version` precedes a lossy recovery, which may have
-    /// discarded its progress.
-    pub(super) fn may_be_rewound(&self, view: &ClusterView, version: u64) -> bool {
-        let recovery_count = LogId::count_lossy_recoveries(view.version.term);
-        recovery_count != self.recovery_count
-            || (recovery_count > 0 && self.topology.version - version >= RECOVERY_VERSION_INCREMENT)
-    }
-
-    /// Returns the version to skip to before `Accept`, if a region may have executed a step of the next one.
-    pub fn plan_version_skip(&self, view: &ClusterView, recovery_count: u64) -> Option<u64> {
-        // `Accept` adds one increment. Each earlier recovery may have added one that was discarded.
-        let earlier_recovery_count = recovery_count.saturating_sub(self.recovery_count + 1);
-        let base_version = match view.world.as_ref()?.format_version {
-            2 => self.topology.version.max(FORMAT_2_VERSION_LIMIT),
-            _ => self.topology.version,
-        };
-        let min_version = base_version + earlier_recovery_count * RECOVERY_VERSION_INCREMENT;
-        (min_version > self.topology.version).then_some(min_version)
     }
 
     /// Returns the result of the change with `version`, which must not be pending.
@@ -264,18 +231,10 @@ impl TopologyState {
                 self.skip_inheritance_attempts(position, last_step_index)
             }
             TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
-            TopologyCommand::BeginNodeCheck(survivor) => {
-                self.node_check.begin(view, log_id, survivor)
-            }
-            TopologyCommand::FinishNodeCheck(recovery_count) => {
-                self.node_check.finish(recovery_count)
-            }
+            TopologyCommand::BeginNodeCheck(_) => self.recovery.node_check.begin(log_id),
+            TopologyCommand::FinishNodeCheck(count) => self.recovery.node_check.finish(count),
             TopologyCommand::DropStagedRegion(region) => {
-                if self.unverified_regions.remove(&region) {
-                    Arc::make_mut(&mut self.topology).regions.remove(&region);
-                    view.regions.remove(&region);
-                    view.mark_changed(PageKey::for_region(region), log_id);
-                }
+                self.drop_staged_region(view, log_id, region)
             }
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
@@ -325,7 +284,7 @@ impl TopologyState {
 
     /// Gives the next version to `pending`, which `topology` already includes.
     pub(super) fn enqueue_change(&mut self, log_id: LogId, pending: PendingChange) {
-        let recovery_count = LogId::count_lossy_recoveries(log_id.term);
+        let recovery_count = count_lossy_recoveries(log_id.term);
         let has_recovered =
             std::mem::replace(&mut self.recovery_count, recovery_count) != recovery_count;
         let topology = Arc::make_mut(&mut self.topology);
@@ -424,7 +383,7 @@ impl TopologyState {
             .expect("the change is pending");
         match (pending.get_phase(), &*pending.change) {
             (Some(Phase::Stage), _) => {
-                // A lossy recovery can rewind the addition of a region that has been removed since.
+                // A lossy recovery of format 3 could rewind the addition of a region that was removed since.
                 (pending.attempts).retain(|&region, _| !view.removals.regions.contains(region));
                 for (&region, attempt) in &pending.attempts {
                     view.regions.entry(region).or_default().nodes = attempt.nodes.clone();

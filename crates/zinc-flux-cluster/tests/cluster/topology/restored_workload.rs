@@ -10,6 +10,7 @@ use zinc_flux_ledger::{
     AssetSelection, Command, CommandKey, Location, OfferId, OfferTerms, OperationOutput,
 };
 
+use super::placements::start_world_with_separate_directory;
 use super::*;
 
 const SEED_COUNT: u64 = 12;
@@ -259,19 +260,6 @@ impl Workload {
         self.run_commands();
     }
 
-    /// Leaves the directory's topology version below that of the regions' latest steps.
-    fn discard_border_changes(&mut self) {
-        for &region in &self.model.regions {
-            self.cluster.complete_move(0, region, REGION_1_NODES);
-        }
-        self.cluster.discard_changes(DIRECTORY_NODES, |cluster| {
-            for _ in 0..2 {
-                cluster.apply_change(TopologyChange::CloseBorder(BORDER));
-                cluster.apply_change(TopologyChange::OpenBorder(BORDER));
-            }
-        });
-    }
-
     /// Takes a backup in the middle of a batch of commands, and continues for a while. Then restores
     /// the backup on `node_count` nodes, where the clients retry the whole batch. Returns the number of
     /// the batch's commands in the backup, and the number of accounts in transit.
@@ -315,9 +303,6 @@ fn workload_matches_the_clients_model_through_restores() {
         workload.add_region();
         workload.add_region();
         workload.remove_region();
-        if seed % 2 == 1 {
-            workload.discard_border_changes();
-        }
         for _ in 0..RESTORE_COUNT {
             let node_count = workload.random.choice([1, 3, 5]).unwrap();
             counts.push(workload.restore_backup(node_count));

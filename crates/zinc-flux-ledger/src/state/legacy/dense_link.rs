@@ -2,12 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lanes::LaneTable;
-use super::link::LinkEnd;
-use super::{Format1Parcel, HaltCause, Link, LinkCounters};
 use crate::RegionId;
 use crate::codec::{DecodeError, check_field};
 use crate::limits::MAX_QUANTITY_COUNT;
+use crate::state::link::LinkEnd;
+use crate::state::{Format1Parcel, HaltCause, LaneTable, Link, LinkCounters};
 
 /// [`LinkCounters`] in dense form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,22 +20,6 @@ pub(super) struct DenseCounters {
 }
 
 impl DenseCounters {
-    pub fn new(counters: &LinkCounters, quantity_count: usize, pair_count: usize) -> Self {
-        let mut dense = Self {
-            sequence: counters.sequence,
-            lanes: vec![0; quantity_count * pair_count],
-            lane_totals: vec![0; quantity_count],
-            parcel_totals: counters.parcel_totals.clone(),
-            parcel_digest: counters.parcel_digest,
-        };
-        dense.parcel_totals.resize(quantity_count, 0);
-        for (row, lanes) in counters.lanes.iter_rows() {
-            dense.lanes[row.quantity * pair_count..][..pair_count].copy_from_slice(lanes);
-            dense.lane_totals[row.quantity] = row.total;
-        }
-        dense
-    }
-
     /// Returns the sparse form, or `None` if the counters have another shape.
     pub fn to_sparse(&self, quantity_count: usize, pair_count: usize) -> Option<LinkCounters> {
         if quantity_count > MAX_QUANTITY_COUNT
@@ -64,7 +47,7 @@ impl DenseCounters {
 
 /// A [`Link`] in a snapshot of format 1.
 #[derive(Deserialize)]
-pub(super) struct DenseLink {
+pub(in crate::state) struct DenseLink {
     peer: RegionId,
     local_cells: Vec<u32>,
     peer_cells: Vec<u32>,

@@ -1,49 +1,29 @@
-//! Reconciliation of a link after a fault beyond the model, such as a rolled-back region.
+//! Replays the records with which `link reconcile` resumed a halted link, up to format 3.
 //!
-//! Invariant: totals only increase, and every increase that no cell paid for is logged. The steps:
-//!
-//! 1. The receiver halts its inbound end, so that its applied counters stop changing.
-//! 2. The sender raises `sent` to those counters and logs the duplicated units as a source.
-//! 3. The receiver logs parcels that no longer exist anywhere as a sink, and resumes.
-//!
-//! Repeating the steps from the first is harmless. Each changes its end's generation, so that a caller
-//! can refuse the delayed steps of an earlier attempt. A retained parcel whose delivery is uncertain
-//! is delivered again, because a duplicate is logged and an account cannot be replaced.
+//! The sender raised `sent` to the receiver's counters, and logged the duplicated units as a source. The
+//! receiver then logged the parcels that no longer existed as a sink.
 
 use serde::{Deserialize, Serialize};
 
 use super::dense_link::DenseCounters;
-use super::{LinkCounters, Parcel, RegionState};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::sign::{Sign, adjust_total};
-use crate::{AccountId, LinkId, QuantityDefinition, QuantityId};
+use crate::state::{LinkCounters, Parcel, RegionState};
+use crate::{QuantityDefinition, QuantityId};
 
 /// The reason under which discrepancies are logged.
 const RECONCILIATION_REASON: &str = "link_reconciliation";
 
-/// The receiving end of a link, as its sender needs it for a reconciliation.
+/// The receiving end of a link, as its sender logged it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReceiverState {
+pub(crate) struct ReceiverState {
     applied: DenseCounters,
     /// The receiver's quantities and their bounds. A rolled-back sender may lack some.
-    pub(crate) registry: Vec<(QuantityDefinition, u64)>,
-}
-
-/// What reconciling a link logs. Totals are indexed by quantity ID.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reconciliation {
-    /// Units that the receiver applied but the sender did not debit. The sender logs a source.
-    pub source_totals: Vec<u128>,
-    /// Units in parcels that neither end holds. The receiver logs a sink.
-    pub sink_totals: Vec<u128>,
-    /// Accounts in retained parcels, which the receiver will credit.
-    pub pending_accounts: Vec<AccountId>,
-    /// The receiver's parcel totals after the sink.
-    pub(crate) receiver_parcel_totals: Vec<u128>,
+    registry: Vec<(QuantityDefinition, u64)>,
 }
 
 /// The receiver's counters do not belong to this link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the receiver has {applied_lane_count} lanes, but the sender has {sent_lane_count}")]
 pub struct ReconcileError {
     sent_lane_count: usize,
@@ -60,7 +40,8 @@ impl ReceiverState {
 }
 
 struct OutboundPlan {
-    reconciliation: Reconciliation,
+    /// By quantity, the units that the receiver applied but the sender did not debit.
+    source_totals: Vec<u128>,
     sent: LinkCounters,
     /// The receiver's counters, extended to the sender's quantities.
     applied: LinkCounters,
@@ -69,48 +50,6 @@ struct OutboundPlan {
 }
 
 impl RegionState {
-    /// Returns the generation of `link`, which each reconciliation step in this region increments.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the region has no such link.
-    pub fn get_link_generation(&self, link: LinkId) -> u32 {
-        self.links[usize::from(link.0)].generation
-    }
-
-    /// Returns the inbound end of `link`, for its sender's reconciliation.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the region has no such link.
-    pub fn get_receiver_state(&self, link: LinkId) -> ReceiverState {
-        let link = &self.links[usize::from(link.0)];
-        ReceiverState {
-            applied: DenseCounters::new(
-                &link.inbound.counters,
-                link.bounds.len(),
-                link.get_pair_count(),
-            ),
-            registry: self.list_registry(),
-        }
-    }
-
-    /// Returns what reconciling the outbound `link` with the receiver's `applied` counters would
-    /// log, without changing anything.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the region has no such link.
-    pub fn plan_reconciliation(
-        &self,
-        link: LinkId,
-        receiver: &ReceiverState,
-    ) -> Result<Reconciliation, ReconcileError> {
-        Ok(self
-            .plan_outbound(usize::from(link.0), receiver)?
-            .reconciliation)
-    }
-
     fn plan_outbound(
         &self,
         link: usize,
@@ -151,13 +90,6 @@ impl RegionState {
         let is_consistent = count_delivered(applied.sequence)
             == (applied.parcel_digest, applied.parcel_totals.clone());
         let delivered_sequence = if is_consistent { applied.sequence } else { 0 };
-        let mut reconciliation = Reconciliation {
-            source_totals,
-            pending_accounts: list_pending(delivered_sequence)
-                .map(|parcel| parcel.account_id)
-                .collect(),
-            ..Reconciliation::default()
-        };
         for (quantity, delivered) in count_delivered(delivered_sequence)
             .1
             .into_iter()
@@ -165,31 +97,21 @@ impl RegionState {
         {
             let credited = applied.parcel_totals[quantity];
             let excess = credited.saturating_sub(delivered);
-            adjust_total(
-                &mut reconciliation.source_totals[quantity],
-                Sign::Credit,
-                excess,
-            );
+            adjust_total(&mut source_totals[quantity], Sign::Credit, excess);
             adjust_total(&mut sent.parcel_totals[quantity], Sign::Credit, excess);
-            reconciliation
-                .sink_totals
-                .push(delivered.saturating_sub(credited));
-            reconciliation
-                .receiver_parcel_totals
-                .push(delivered.max(credited));
         }
         sent.sequence = sent.sequence.max(applied.sequence).wrapping_add(1);
         let digests = list_pending(delivered_sequence).map(Parcel::compute_digest);
         sent.parcel_digest = digests.fold(applied.parcel_digest, u64::wrapping_add);
         Ok(OutboundPlan {
-            reconciliation,
+            source_totals,
             sent,
             applied,
             delivered_sequence,
         })
     }
 
-    pub(super) fn reconcile_outbound(
+    pub(in crate::state) fn reconcile_outbound(
         &mut self,
         link: usize,
         receiver: &ReceiverState,
@@ -200,7 +122,7 @@ impl RegionState {
         if receiver.registry.len() > quantity_count {
             return Err(receiver.describe_mismatch(quantity_count * pair_count));
         }
-        self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
+        self.log_discrepancies(Sign::Credit, &plan.source_totals);
         let sent_sequence = plan.sent.sequence;
         self.fields.rewrite_counters(&mut self.links, |links| {
             links[link].outbound.counters = plan.sent
@@ -223,7 +145,7 @@ impl RegionState {
         Ok(())
     }
 
-    pub(super) fn reconcile_inbound(&mut self, link: usize, parcel_totals: &[u128]) {
+    pub(in crate::state) fn reconcile_inbound(&mut self, link: usize, parcel_totals: &[u128]) {
         let link = &mut self.links[link];
         link.inbound.halt_cause = None;
         link.generation = link.generation.wrapping_add(1);

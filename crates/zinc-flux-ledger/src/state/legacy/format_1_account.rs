@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::account_table::AccountTable;
-use super::link::Parcel;
 use crate::codec::{DecodeError, Reader};
+use crate::state::account_table::AccountTable;
+use crate::state::link::Parcel;
 use crate::{Account, AccountId, ApplicationState, QuantityId};
 
 type Format1Account = (BTreeMap<QuantityId, u64>, ApplicationState);
@@ -34,7 +34,7 @@ impl From<Format1Parcel> for Parcel {
 }
 
 /// Reads the accounts of a snapshot of any format.
-pub(super) fn decode_accounts(reader: &mut Reader) -> Result<AccountTable, DecodeError> {
+pub(in crate::state) fn decode_accounts(reader: &mut Reader) -> Result<AccountTable, DecodeError> {
     if reader.get_version() > 1 {
         return reader.read_value();
     }
