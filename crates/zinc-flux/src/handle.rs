@@ -9,7 +9,7 @@ use std::time::Duration;
 use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{
     DurationHistogram, HostEvent, NodeCore, Now, RegionRequest, RegionResponse, Request,
-    RequestError, RequestResult, Response, TickError,
+    RequestError, RequestResult, Response, SharedCredits, TickError,
 };
 use zinc_flux_ledger::{AccountId, ClaimStatus, CommandKey, RegionId};
 
@@ -36,6 +36,7 @@ pub struct NodeHandle {
 struct SharedNode {
     config: NodeConfig,
     driver: Driver,
+    credits: SharedCredits,
     credentials: RwLock<Option<Credentials>>,
 }
 
@@ -45,10 +46,12 @@ impl NodeHandle {
         driver: Driver,
         credentials: Option<Credentials>,
     ) -> Self {
+        let credits = driver.lock_state().core.get_credits().clone();
         Self {
             shared: Arc::new(SharedNode {
                 config,
                 driver,
+                credits,
                 credentials: RwLock::new(credentials),
             }),
         }
@@ -64,8 +67,15 @@ impl NodeHandle {
         flush_mode: FlushMode,
         input: impl FnOnce(&mut DriverState, Now) -> T,
     ) -> Option<T> {
+        self.apply_input_with_mode(|state, now| (input(state, now), flush_mode))
+    }
+
+    fn apply_input_with_mode<T>(
+        &self,
+        input: impl FnOnce(&mut DriverState, Now) -> (T, FlushMode),
+    ) -> Option<T> {
         let (mut state, now) = self.get_driver().lock_running_state()?;
-        let output = input(&mut state, now);
+        let (output, flush_mode) = input(&mut state, now);
         match flush_mode {
             FlushMode::Immediate => self.get_driver().process_host_input(state, now),
             FlushMode::Delegated => self.get_driver().delegate_host_input(state),
@@ -160,6 +170,9 @@ impl NodeHandle {
     ///
     /// The callback may run on any thread, and must not block. After the node has stopped, every
     /// request fails at once, so a callback that retries should check [`is_stopped`](Self::is_stopped).
+    ///
+    /// Commands fail with [`RequestError::NotAdmitted`] while their caller overloads their region. A
+    /// request counts against the caller of its first command.
     pub fn submit_request(
         &self,
         request: Request,
@@ -173,18 +186,50 @@ impl NodeHandle {
         flush_mode: FlushMode,
         requests: impl IntoIterator<Item = (Request, ResponseCallback)>,
     ) {
-        let mut requests = requests.into_iter();
-        self.apply_input(flush_mode, |state, now| {
-            for (request, callback) in &mut requests {
+        self.build_and_enqueue_requests(|_| (requests, flush_mode));
+    }
+
+    /// Submits the requests that `build` returns, in the same hold of the lock.
+    pub(crate) fn build_and_enqueue_requests<Requests>(
+        &self,
+        build: impl FnOnce(&NodeCore) -> (Requests, FlushMode),
+    ) where
+        Requests: IntoIterator<Item = (Request, ResponseCallback)>,
+    {
+        let mut build = Some(build);
+        self.apply_input_with_mode(|state, now| {
+            let (requests, flush_mode) = build.take().expect("an input runs once")(&state.core);
+            for (request, callback) in requests {
                 let request_id = state.core.submit_request(now, request);
                 state.callbacks.insert(request_id, callback);
             }
             if flush_mode == FlushMode::Deferred {
                 state.core.dispatch_commands();
             }
+            ((), flush_mode)
         });
-        let responses = requests.map(|(_, callback)| (callback, Err(RequestError::Timeout)));
-        self.get_driver().run_callbacks(responses.collect());
+        if let Some(build) = build {
+            let requests = self.inspect_core(build).0.into_iter();
+            let responses = requests.map(|(_, callback)| (callback, Err(RequestError::Timeout)));
+            self.get_driver().run_callbacks(responses.collect());
+        }
+    }
+
+    /// Returns the cost of the commands that `caller` may submit to `region` after `pending_cost`, or
+    /// the error that they would get. It does not take the node's lock.
+    pub(crate) fn get_credit(
+        &self,
+        region: u32,
+        caller: &str,
+        pending_cost: usize,
+    ) -> Result<usize, RequestError> {
+        let now = self.get_time().monotonic;
+        (self.shared.credits).get_credit(now, RegionId(region), caller, pending_cost)
+    }
+
+    /// Counts commands that were refused after an error of `get_credit`.
+    pub(crate) fn record_refusals(&self, command_count: usize) {
+        self.shared.credits.record_refusals(command_count);
     }
 
     /// Submits `request` and awaits its result. It works with any executor.

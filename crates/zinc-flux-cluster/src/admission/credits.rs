@@ -104,12 +104,14 @@ impl CreditTable {
         }
     }
 
-    /// Returns the positive cost that the flow may add. The request that exhausts it may exceed it.
+    /// Returns the positive cost that the flow may add after `pending_cost`. The request that exhausts it
+    /// may exceed it.
     fn get_credit(
         &self,
         now: Duration,
         region: RegionId,
         caller: &str,
+        pending_cost: usize,
     ) -> Result<usize, RequestError> {
         let (caller, idle_flow) = (self.callers.get(caller), Flow::default());
         let flow = (caller.and_then(|caller| caller.flows.get(&region))).unwrap_or(&idle_flow);
@@ -122,8 +124,8 @@ impl CreditTable {
         let credit = credit
             .min(share.saturating_sub(flow.held_cost))
             .min(free_cost);
-        if credit > 0 && now >= flow.resume_time {
-            return Ok(credit);
+        if credit > pending_cost && now >= flow.resume_time {
+            return Ok(credit - pending_cost);
         }
         let silence = now.saturating_sub(flow.progress_time) * u32::from(flow.held_cost > 0);
         if silence >= STALL_TIMEOUT + self.commit_allowance {
@@ -145,7 +147,7 @@ impl CreditTable {
         cost: usize,
     ) -> Result<Ticket, RequestError> {
         self.remove_idle_flows(now);
-        self.get_credit(now, region, caller)?;
+        self.get_credit(now, region, caller, 0)?;
         if !self.callers.contains_key(caller) {
             let (name, flows) = (Arc::<str>::from(caller), FxHashMap::default());
             (self.callers).insert(
@@ -250,14 +252,16 @@ impl SharedCredits {
     }
 
     /// Returns the [cost](super::estimate_command_cost) that `caller` may submit to `region` at the
-    /// monotonic time `now`, or the error that a request would get.
+    /// monotonic time `now` after `pending_cost`, or the error that a request would get.
     pub fn get_credit(
         &self,
         now: Duration,
         region: RegionId,
         caller: &str,
+        pending_cost: usize,
     ) -> Result<usize, RequestError> {
-        self.lock_table().get_credit(now, region, caller)
+        self.lock_table()
+            .get_credit(now, region, caller, pending_cost)
     }
 
     /// Counts `command_count` commands that the driver has refused for lack of credit.
@@ -316,9 +320,9 @@ mod tests {
             tickets.extend(table.admit_request(START, RegionId(region), "a", 1));
         }
         assert!(tickets.len() <= 6000);
-        assert!(table.get_credit(START, REGION, "a").is_err());
-        assert!(table.get_credit(START, RegionId(20), "a").unwrap() >= 250);
-        assert!(table.get_credit(START, REGION, "b").unwrap() >= 3000);
+        assert!(table.get_credit(START, REGION, "a", 0).is_err());
+        assert!(table.get_credit(START, RegionId(20), "a", 0).unwrap() >= 250);
+        assert!(table.get_credit(START, REGION, "b", 0).unwrap() >= 3000);
     }
 
     #[test]
@@ -326,16 +330,16 @@ mod tests {
         let mut table = create_table(10, 1000);
         let mut tickets = fill_flow(&mut table, START, REGION, "a");
         table.release_ticket(START, tickets.pop().unwrap(), false);
-        assert_eq!(table.get_credit(START, REGION, "a"), Ok(1));
+        assert_eq!(table.get_credit(START, REGION, "a", 0), Ok(1));
         table.release_ticket(START, tickets.pop().unwrap(), true);
-        assert_eq!(table.get_credit(START, REGION, "a"), Ok(9));
+        assert_eq!(table.get_credit(START, REGION, "a", 0), Ok(9));
     }
 
     #[test]
     fn silent_region_is_reported_as_unavailable() {
         let mut table = create_table(10, 1000);
         let _tickets = fill_flow(&mut table, START, REGION, "a");
-        let get_error = |delay| table.get_credit(START + delay, REGION, "a").unwrap_err();
+        let get_error = |delay| table.get_credit(START + delay, REGION, "a", 0).unwrap_err();
         let (region, retry_after) = (REGION, STALL_TIMEOUT / 4);
         assert_eq!(
             get_error(STALL_TIMEOUT / 2),

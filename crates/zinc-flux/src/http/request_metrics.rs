@@ -34,10 +34,11 @@ impl HttpMetrics {
         self.durations.observe(duration.as_secs_f64());
     }
 
-    /// Counts the 429 or 503 of a command in a batch or a stream, which has no response of its own.
-    pub(super) fn record_command_error(&self, error: &ApiError) {
+    /// Counts the 429 or 503 of commands in a batch or a stream, which have no response of their own.
+    pub(super) fn record_command_errors(&self, error: &ApiError, command_count: usize) {
         if error.0.is_retryable() {
-            (self.responses.get_or_create(&[("status", error.0.status)])).inc();
+            (self.responses.get_or_create(&[("status", error.0.status)]))
+                .inc_by(command_count as u64);
         }
     }
 

@@ -27,6 +27,7 @@ use super::{ApiError, ApiResult, JsonBody, Registry, Session, encode_nodes, expe
 use crate::http::connections::Connection;
 use crate::http::operations::decode_operation;
 use crate::http::stream::StreamEncoding;
+use crate::http::stream::read_leading_region;
 
 const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT);
 
@@ -36,7 +37,8 @@ const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 /// Executes one command atomically, at most once per idempotency key.
 ///
 /// Status 409 is a refusal without effect, and 422 a key reused with other operations. After 503
-/// the outcome is unknown: retry with the same key. After 410 the key is too old to tell.
+/// the outcome is unknown: retry with the same key. After 410 the key is too old to tell. After 429
+/// `not_admitted` this attempt had no effect: retry after `retry_after_ms`.
 #[utoipa::path(post, path = "/v1/regions/{region}/commands", request_body = CommandRequest,
     params(("region" = u32, Path), ("Idempotency-Key" = String, Header, format = "uuid", description = "A UUIDv7")),
     responses((status = OK, body = CommandResult)))]
@@ -64,6 +66,31 @@ pub struct UnparsedBatch {
     commands: Vec<Box<RawValue>>,
 }
 
+/// Parses the commands for whose region the caller has credit, and also returns how many others it has
+/// refused. One check covers all commands of a region, because they execute in order.
+fn parse_commands(
+    session: &Session,
+    batch: UnparsedBatch,
+) -> (Vec<ApiResult<api::Command>>, usize) {
+    let (node, mut credits, mut refused_count) = (&session.server.node, BTreeMap::new(), 0);
+    let mut check_credit = |region: u32| {
+        let get_credit = || {
+            node.get_credit(region, &session.caller, 0)
+                .map_err(ApiError::from)
+        };
+        (credits.entry(region).or_insert_with(get_credit).clone())
+            .inspect_err(|_| refused_count += 1)
+    };
+    let commands = Vec::from_iter(batch.commands.iter().map(|text| {
+        (read_leading_region(text.get().as_bytes()).map(&mut check_credit)).transpose()?;
+        let command: api::Command =
+            serde_json::from_str(text.get()).map_err(ApiError::from_invalid)?;
+        check_credit(command.region).map(|_| command)
+    }));
+    node.record_refusals(refused_count);
+    (commands, refused_count)
+}
+
 /// Executes independent commands, each with its own region, key and result.
 #[utoipa::path(post, path = "/v1/commands", request_body = BatchRequest,
     responses((status = OK, body = BatchResponse)))]
@@ -77,9 +104,7 @@ pub async fn execute_batch(
             "command count {command_count} is outside the range 1 to {MAX_BATCH_COMMAND_COUNT}"
         )));
     }
-    let commands: Vec<ApiResult<api::Command>> = (batch.commands.into_iter())
-        .map(|command| serde_json::from_str(command.get()).map_err(ApiError::from_invalid))
-        .collect();
+    let (commands, refused_count) = parse_commands(&session, batch);
     let get_count: usize = commands
         .iter()
         .flatten()
@@ -91,7 +116,7 @@ pub async fn execute_batch(
         )));
     }
     // The request itself has paid for one command.
-    session.charge_requests(command_count as u32 - 1);
+    session.charge_requests((command_count - refused_count).saturating_sub(1) as u32);
     let mut commands_by_region = BTreeMap::<u32, Vec<_>>::new();
     for command in commands.iter().flatten() {
         commands_by_region
@@ -123,7 +148,7 @@ pub async fn execute_batch(
     let results = results
         .map(|result| {
             result.inspect_err(|error| {
-                session.server.metrics.record_command_error(error);
+                session.server.metrics.record_command_errors(error, 1);
                 has_unavailable_result |= error.0.status == StatusCode::SERVICE_UNAVAILABLE;
             })
         })

@@ -2,6 +2,8 @@
 
 use zinc_flux_api::{COMMAND_STREAM_PROTOCOL, StreamReply, binary};
 
+use super::parser::read_leading_region;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::http) enum StreamEncoding {
     Binary,
@@ -46,6 +48,15 @@ impl StreamEncoding {
                     line
                 })
             }
+        }
+    }
+
+    /// Returns the region of a command without decoding the rest of its `body`, if that is possible.
+    #[inline]
+    pub(super) fn read_region(self, body: &[u8]) -> Option<u32> {
+        match self {
+            Self::Binary => binary::read_command_region(body).ok(),
+            Self::JsonLines => read_leading_region(body),
         }
     }
 

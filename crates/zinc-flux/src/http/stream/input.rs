@@ -1,14 +1,17 @@
 //! Turns the messages of one stream into requests.
 //!
 //! Invariant: a command gets the document that it would get over plain HTTP. The token and the rate
-//! are checked at each read, so a revocation applies to open streams.
+//! are checked at each read, so a revocation applies to open streams. A command without credit is
+//! refused before it is decoded, so that the commands behind it do not wait.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply, binary};
+use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_ledger::Command;
 
 use super::StreamEncoding;
@@ -21,10 +24,13 @@ use crate::http::limits::BodyReservation;
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
 
-/// A check of the token needs the node's lock. A stream that delivers this much at once is checked
-/// only at an interval, so that it is parsed while other threads hold the lock.
+/// A check of the token needs the node's lock. A stream that delivers this much at once, or
+/// all that it may, is checked only at an interval, so that it is parsed while other threads hold the lock.
 const BUSY_READ_BYTES: usize = 16 << 10;
 const BUSY_TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What decides whether tokens are valid. The first stream of a round that needs it reads it for all.
+pub(super) type AccessCache = Option<(Arc<ClusterView>, AccessStatus)>;
 
 pub(super) struct Input {
     pub output: SharedOutput,
@@ -32,12 +38,15 @@ pub(super) struct Input {
     pub is_readable: bool,
     /// Whether to read until the socket is empty, because the end of the input may be pending.
     pub requires_drain: bool,
+    /// Whether the stream is in the reader's queue.
+    pub is_queued: bool,
+    is_busy: bool,
     has_ended: bool,
     session: Session,
     encoding: StreamEncoding,
     token_check_time: Option<Instant>,
     next_index: u64,
-    /// Messages that the window did not admit, and the start of an incomplete one.
+    /// Messages that are not decoded yet, and the start of an incomplete one.
     bytes: Vec<u8>,
     has_messages: bool,
     /// The memory of `bytes`.
@@ -52,6 +61,8 @@ impl Input {
             encoding,
             is_readable: true,
             requires_drain: true,
+            is_queued: false,
+            is_busy: false,
             has_ended: false,
             session,
             token_check_time: None,
@@ -60,6 +71,10 @@ impl Input {
             bytes,
             reservation: None,
         }
+    }
+
+    pub fn get_caller(&self) -> &str {
+        &self.session.caller
     }
 
     pub fn has_pending_input(&self) -> bool {
@@ -72,48 +87,52 @@ impl Input {
         !output.is_open() || (self.has_ended && !self.has_messages && output.is_idle())
     }
 
-    /// Reads at most `buffer.len()` bytes, and appends their commands to `batches`.
-    /// Returns false if the window is full.
-    pub fn read_commands(
-        &mut self,
-        buffer: &mut [u8],
-        replies: &Arc<ReplyQueue>,
-        batches: &mut BatchBuilder,
-    ) -> bool {
+    /// Reads at most `buffer.len()` bytes, unless whole messages are left. Returns how many bytes
+    /// [`decode_input`](Self::decode_input) has to examine, or `None` if the window is full.
+    pub fn read_socket(&mut self, buffer: &mut [u8]) -> Option<usize> {
         let mut output = self.output.lock();
         output.is_reader_waiting = output.is_blocked();
         if output.is_reader_waiting {
-            return false;
+            return None;
         }
-        let start = if self.has_messages {
-            0
-        } else {
-            self.bytes.len()
-        };
-        if !self.has_messages {
-            match output.socket.read_input(buffer, &mut self.bytes) {
-                Ok(byte_count) => {
-                    output.activity_time = Instant::now();
-                    self.is_readable =
-                        byte_count == buffer.len() || (self.requires_drain && byte_count > 0);
-                }
-                Err(error) => {
-                    (self.is_readable, self.has_ended) = (false, true);
-                    if error.kind() != io::ErrorKind::UnexpectedEof {
-                        output.close_stream();
-                    }
-                }
+        if self.has_messages {
+            return Some(self.bytes.len());
+        }
+        let start = self.bytes.len();
+        let byte_count = match output.socket.read_input(buffer, &mut self.bytes) {
+            Ok(byte_count) => {
+                output.activity_time = Instant::now();
+                self.is_readable =
+                    byte_count == buffer.len() || (self.requires_drain && byte_count > 0);
+                byte_count
             }
-        }
-        let window = output.unanswered;
-        drop(output);
-        if self.encoding.has_message(&self.bytes, start) {
-            self.parse_messages(window, replies, batches);
+            Err(error) => {
+                (self.is_readable, self.has_ended) = (false, true);
+                if error.kind() != io::ErrorKind::UnexpectedEof {
+                    output.close_stream();
+                }
+                0
+            }
+        };
+        self.is_busy = byte_count >= BUSY_READ_BYTES.min(buffer.len());
+        self.has_messages = self.encoding.has_message(&self.bytes, start);
+        Some(byte_count)
+    }
+
+    /// Appends the commands that were read to `batches`. `access` must be no older than the read.
+    pub fn decode_input(
+        &mut self,
+        replies: &Arc<ReplyQueue>,
+        batches: &mut BatchBuilder,
+        access: &mut AccessCache,
+    ) {
+        if self.has_messages {
+            let access = self.check_access(access);
+            self.decode_messages(access, replies, batches);
         }
         if self.reserve_buffer().is_err() {
             self.output.lock().close_stream();
         }
-        true
     }
 
     fn reserve_buffer(&mut self) -> ApiResult<()> {
@@ -125,21 +144,30 @@ impl Input {
         } else {
             let error = create_size_error(self.encoding);
             let mut output = self.output.lock();
-            output.push_results(
-                Window::default(),
-                [(self.next_index, Err(error.clone()))].into_iter(),
-            );
+            output.push_error(vec![self.next_index], error.clone());
             output.flush_bytes(&self.session.server.response_bytes);
             return Err(error);
         }
         Ok(())
     }
 
-    fn check_access(&mut self) -> ApiResult<()> {
+    fn check_access(&mut self, access: &mut AccessCache) -> ApiResult<()> {
         let is_recent = |time: Instant| time.elapsed() < BUSY_TOKEN_CHECK_INTERVAL;
-        if self.bytes.len() < BUSY_READ_BYTES || !self.token_check_time.is_some_and(is_recent) {
-            self.token_check_time = None;
-            self.session.renew_authentication()?;
+        if !self.is_busy || !self.token_check_time.is_some_and(is_recent) {
+            let node = &self.session.server.node;
+            let (view, status) = access.get_or_insert_with(|| {
+                let now = node.get_time().monotonic;
+                node.inspect_core(|core| {
+                    (core.get_cluster_view().clone(), core.get_access_status(now))
+                })
+            });
+            let is_unchanged = self.token_check_time.take().is_some()
+                && *status == AccessStatus::Confirmed
+                && Arc::ptr_eq(view, &self.session.view)
+                && self.session.require_confirmed_token().is_ok();
+            if !is_unchanged {
+                self.session.renew_authentication()?;
+            }
             self.token_check_time = Some(Instant::now());
         }
         self.session.require_scope(Scope::Command)?;
@@ -147,13 +175,18 @@ impl Input {
         self.session.check_rate()
     }
 
-    fn parse_messages(
+    fn decode_messages(
         &mut self,
-        mut window: Window,
+        access: ApiResult<()>,
         replies: &Arc<ReplyQueue>,
         batches: &mut BatchBuilder,
     ) {
-        let (access, first_index) = (self.check_access(), self.next_index);
+        let (node, caller) = (&self.session.server.node, &self.session.caller);
+        let batches = batches.get_caller_batches(caller);
+        let mut window = self.output.lock().unanswered;
+        // The indexes that get one error: all if `access` has failed, or those of a region without credit.
+        let mut refusals = BTreeMap::<Option<u32>, (ApiError, Vec<u64>)>::new();
+        let mut decoded_count = 0;
         let (mut rest, mut operations) = (self.bytes.as_slice(), Vec::new());
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
@@ -174,27 +207,52 @@ impl Input {
             }
             let index = self.next_index;
             self.next_index += 1;
+            let region = self.encoding.read_region(body);
+            if let Err(error) = &access {
+                let refusal = refusals
+                    .entry(None)
+                    .or_insert_with(|| (error.clone(), Vec::new()));
+                refusal.1.push(index);
+                continue;
+            }
+            if let Some(Err(error)) =
+                region.map(|region| batches.check_credit(node, caller, region))
+            {
+                let refusal =
+                    (refusals.entry(region)).or_insert_with(|| (error.clone().into(), Vec::new()));
+                refusal.1.push(index);
+                continue;
+            }
+            decoded_count += 1;
             let mut size = Window {
                 command_count: 1,
-                byte_count: body.len(),
-                get_count: 0,
+                ..Window::default()
             };
-            let result = (access.clone())
-                .and_then(|()| self.decode_message(body, &mut operations, &mut size));
-            let address = ReplyAddress {
-                output: self.output.clone(),
-                index,
-                size,
-            };
+            let result = self.decode_message(body, &mut operations, &mut size);
+            let output = self.output.clone();
             match result {
-                Ok(DecodedMessage::Ready(region, command)) => {
-                    batches.push_command(region, command, address)
-                }
+                Ok(DecodedMessage::Ready(region, command)) => batches.push_command(
+                    region,
+                    command,
+                    ReplyAddress {
+                        output,
+                        index,
+                        size,
+                    },
+                ),
                 Ok(DecodedMessage::UnknownQuantity(command)) => {
-                    deferred_commands.push((command, address))
+                    size.byte_count = body.len();
+                    deferred_commands.push((
+                        command,
+                        ReplyAddress {
+                            output,
+                            index,
+                            size,
+                        },
+                    ))
                 }
                 Err(error) => {
-                    replies.send_error(&self.output, index, error);
+                    replies.send_error(&self.output, vec![index], error);
                     continue;
                 }
             }
@@ -207,9 +265,13 @@ impl Input {
         for (command, address) in deferred_commands {
             self.execute_with_current_registry(command, address, replies.clone());
         }
-        if access.is_ok() {
-            (self.session).charge_requests((self.next_index - first_index) as u32);
+        for (region, (error, indexes)) in refusals {
+            if region.is_some() {
+                node.record_refusals(indexes.len());
+            }
+            replies.send_error(&self.output, indexes, error);
         }
+        self.session.charge_requests(decoded_count);
     }
 
     /// Also counts the `get` operations of `body` in `size`. `operations` is a reusable buffer.

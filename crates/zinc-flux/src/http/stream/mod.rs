@@ -10,6 +10,7 @@ mod encoding;
 mod input;
 mod output;
 mod parser;
+mod read_queue;
 mod reader;
 mod replies;
 mod socket;
@@ -24,11 +25,11 @@ pub(super) use encoding::StreamEncoding;
 use input::Input;
 use mio::{Poll, Waker};
 use output::SharedOutput;
+pub(super) use parser::read_leading_region;
 use reader::{Reader, WAKER_TOKEN};
 use replies::ReplyQueue;
 pub(super) use socket::ClientSocket;
 use tokio::sync::oneshot;
-use zinc_flux_cluster::NodeCore;
 
 use super::session::{ServerState, Session};
 use crate::driver::RequestSource;
@@ -92,12 +93,10 @@ impl CommandStreams {
             let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
             let is_batching = if self.are_ticks_reading.load(Ordering::Relaxed) {
                 reader.read_streams(Some(Duration::ZERO), FlushMode::Immediate);
-                let node = &self.replies.server.node;
-                reader.command_count > command_count
-                    && node.inspect_core(NodeCore::is_batching_commands)
+                reader.command_count > command_count && reader.is_batching
             } else {
                 let timeout = reader.get_wait_timeout();
-                reader.read_streams(timeout, FlushMode::Immediate) == Some(true)
+                reader.read_streams(timeout, FlushMode::Immediate) && reader.is_batching
             };
             self.are_ticks_reading.store(is_batching, Ordering::Relaxed);
             let read_count = reader.command_count - command_count;
@@ -124,9 +123,10 @@ impl RequestSource for CommandStreams {
     fn submit_requests(&self) -> bool {
         if self.are_ticks_reading.load(Ordering::Relaxed)
             && let Ok(mut reader) = self.reader.try_lock()
+            && !reader.has_backlog
             && reader.read_time.elapsed() >= MIN_TICK_READ_INTERVAL
         {
-            return (reader.read_streams(Some(Duration::ZERO), FlushMode::Deferred)).is_some();
+            return reader.read_streams(Some(Duration::ZERO), FlushMode::Deferred);
         }
         false
     }

@@ -1,7 +1,7 @@
 //! The replies of one stream, which any thread appends and writes.
 //!
-//! Invariant: a stream is not read while its window is full, so a client that sends faster than its
-//! commands commit, or that does not read, is slowed down by TCP and costs no further memory.
+//! Invariant: a stream is not read while its window is full, so a client that does not read is slowed
+//! down by TCP and costs no further memory. The credits of a caller end before they fill a window.
 
 use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,7 +14,7 @@ use zinc_flux_api::{CommandResult, StreamReply};
 
 use super::{ClientSocket, StreamEncoding};
 use crate::http::limits::Quota;
-use crate::http::problem::ApiResult;
+use crate::http::problem::{ApiError, ApiResult};
 
 const MAX_UNANSWERED: Window = Window {
     command_count: 1 << 16,
@@ -28,6 +28,7 @@ pub(super) const MAX_UNTRACKED_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Window {
     pub command_count: usize,
+    /// Only commands that wait for the registry of quantities count, because credits bound the others.
     pub byte_count: usize,
     pub get_count: usize,
 }
@@ -153,6 +154,16 @@ impl Output {
             reply.indexes.push(index);
         }
         self.push_pending_results(&mut reply);
+    }
+
+    /// Appends one error for commands that occupy no window.
+    pub fn push_error(&mut self, indexes: Vec<u64>, error: ApiError) {
+        self.has_unavailable_result |= error.0.status == StatusCode::SERVICE_UNAVAILABLE;
+        self.push_reply(&StreamReply {
+            indexes,
+            problem: Some(error.0),
+            ..StreamReply::default()
+        });
     }
 
     fn push_pending_results(&mut self, reply: &mut StreamReply) {

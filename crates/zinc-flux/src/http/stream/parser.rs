@@ -85,6 +85,17 @@ pub(super) fn parse_moves(
     command.validate().is_ok().then_some((flat.region, command))
 }
 
+/// Returns the region of a command in JSON, if that is its first field.
+pub(in crate::http) fn read_leading_region(command: &[u8]) -> Option<u32> {
+    let mut rest = command;
+    for token in [&b"{"[..], b"\"region\"", b":"] {
+        rest = rest.trim_ascii_start().strip_prefix(token)?;
+    }
+    let rest = rest.trim_ascii_start();
+    let digit_count = rest.iter().position(|byte| !byte.is_ascii_digit())?;
+    str::from_utf8(&rest[..digit_count]).ok()?.parse().ok()
+}
+
 pub(super) fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
     let text = str::from_utf8(line).map_err(ApiError::from_invalid)?;
     serde_json::from_str(text).map_err(ApiError::from_invalid)
@@ -97,6 +108,24 @@ mod tests {
 
     use super::*;
     use crate::http::operations::decode_operation;
+
+    #[test]
+    fn only_a_leading_region_is_read_without_parsing() {
+        for (command, expected) in [
+            (r#"{"region":12,"key":"#, Some(12)),
+            (r#" { "region" : 0 }"#, Some(0)),
+            (r#"{"region":4294967296,"#, None),
+            (r#"{"region":-1,"#, None),
+            (r#"{"region":12"#, None),
+            (r#"{"amounts":{"region":5},"region":1}"#, None),
+        ] {
+            assert_eq!(
+                read_leading_region(command.as_bytes()),
+                expected,
+                "{command}"
+            );
+        }
+    }
 
     #[test]
     fn both_parsers_agree_on_every_changed_field() {

@@ -13,6 +13,7 @@ use zinc_flux_ledger::RegionId;
 
 use super::batches::{BatchBuilder, CommandBatch};
 use super::input::Input;
+use super::read_queue::{ROUND_BYTES, ReadQueue};
 use super::replies::ReplyQueue;
 use crate::driver::ResponseCallback;
 use crate::handle::FlushMode;
@@ -22,8 +23,10 @@ use crate::http::registry::Registry;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
-/// One round reads this much of each stream.
-const READ_BUFFER_BYTES: usize = 128 << 10;
+/// A submission waits for the node's lock. Under a backlog, rounds share one until their commands have
+/// this cost, or this time has passed, so that refusals are not slowed down by that wait.
+const MIN_SUBMISSION_COST: usize = 512 << 10;
+const MAX_SUBMISSION_DELAY: Duration = Duration::from_millis(1);
 const MAX_EVENT_COUNT: usize = 1024;
 /// Streams are checked for their timeout this often per `io_timeout_ms`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
@@ -36,10 +39,11 @@ pub(super) struct Reader {
     new_streams: mpsc::Receiver<Input>,
     streams: FxHashMap<Token, Input>,
     last_token: Token,
-    /// The streams with input that no further event announces.
-    pending_tokens: Vec<Token>,
-    /// Whether the window of one of them admits more.
+    queue: ReadQueue,
+    /// Whether a stream in `queue` can be read at once.
     pub has_backlog: bool,
+    /// Whether the node was batching commands with its ticks at the latest submission.
+    pub is_batching: bool,
     /// The number of commands submitted so far.
     pub command_count: usize,
     pub read_time: Instant,
@@ -59,7 +63,8 @@ impl Reader {
             new_streams,
             streams: FxHashMap::default(),
             last_token: WAKER_TOKEN,
-            pending_tokens: Vec::new(),
+            queue: ReadQueue::default(),
+            is_batching: false,
             has_backlog: false,
             command_count: 0,
             read_time: Instant::now(),
@@ -80,36 +85,23 @@ impl Reader {
             .then(|| self.sweep_time.saturating_duration_since(Instant::now()))
     }
 
-    /// Waits for input for at most `timeout`, and submits its commands. Returns whether the node
-    /// is batching commands with its ticks, or `None` if there was no command.
-    pub fn read_streams(
-        &mut self,
-        timeout: Option<Duration>,
-        flush_mode: FlushMode,
-    ) -> Option<bool> {
-        if let Err(error) = self.poll_events(timeout) {
-            tracing::error!(%error, "cannot poll the command streams");
-        }
-        self.read_time = Instant::now();
+    /// Waits for input for at most `timeout`, and submits its commands. Returns whether there were any.
+    pub fn read_streams(&mut self, timeout: Option<Duration>, flush_mode: FlushMode) -> bool {
         let mut batches = BatchBuilder::default();
-        self.has_backlog = self.events.iter().count() == MAX_EVENT_COUNT;
-        self.pending_tokens.sort_unstable();
-        self.pending_tokens.dedup();
-        self.pending_tokens.retain(|token| {
-            let Some(input) = self.streams.get_mut(token) else {
-                return false;
-            };
-            let is_admitted = !input.has_pending_input()
-                || input.read_commands(&mut self.buffer, &self.replies, &mut batches);
-            if input.is_finished() {
-                self.streams.remove(token);
-                return false;
-            }
-            self.has_backlog |= is_admitted && input.has_pending_input();
-            input.has_pending_input()
-        });
+        self.read_time = self.read_round(timeout, &mut batches);
+        while self.has_backlog
+            && flush_mode != FlushMode::Deferred
+            && batches.sum_costs() < MIN_SUBMISSION_COST
+            && self.read_time.elapsed() < MAX_SUBMISSION_DELAY
+        {
+            self.replies.flush_streams();
+            self.read_round(Some(Duration::ZERO), &mut batches);
+        }
         let batches = batches.into_batches();
-        let is_batching = (!batches.is_empty()).then(|| self.submit_batches(batches, flush_mode));
+        let has_commands = !batches.is_empty();
+        if has_commands {
+            self.submit_batches(batches, flush_mode);
+        }
         if self.read_time >= self.sweep_time {
             self.close_inactive_streams();
         }
@@ -117,7 +109,45 @@ impl Reader {
         if self.read_time >= self.isolation_check_time {
             self.check_isolation();
         }
-        is_batching
+        has_commands
+    }
+
+    /// Waits for input for at most `timeout`, and decodes one round of it. Returns when the wait ended.
+    fn read_round(&mut self, timeout: Option<Duration>, batches: &mut BatchBuilder) -> Instant {
+        if let Err(error) = self.poll_events(timeout) {
+            tracing::error!(%error, "cannot poll the command streams");
+        }
+        let (start_time, mut visits) = (Instant::now(), Vec::new());
+        self.has_backlog = self.queue.read_round(|token, max_bytes| {
+            let Some(input) = self.streams.get_mut(&token) else {
+                return 0;
+            };
+            let byte_count = match input.has_pending_input() {
+                true => input.read_socket(&mut self.buffer[..max_bytes]),
+                false => None,
+            };
+            visits.push((token, byte_count.is_some()));
+            byte_count.unwrap_or(0)
+        });
+        self.has_backlog |= self.events.iter().count() == MAX_EVENT_COUNT;
+        let mut access = None;
+        for (token, is_read) in visits {
+            let input = self
+                .streams
+                .get_mut(&token)
+                .expect("a visited stream exists");
+            if is_read {
+                input.decode_input(&self.replies, batches, &mut access);
+            }
+            input.is_queued = input.has_pending_input();
+            if input.is_finished() {
+                self.streams.remove(&token);
+            } else if input.is_queued {
+                self.has_backlog |= is_read;
+                self.queue.push_stream(input.get_caller(), token);
+            }
+        }
+        start_time
     }
 
     /// Closes every stream if two consecutive checks find the node isolated. Behind a load balancer,
@@ -154,12 +184,14 @@ impl Reader {
             let readiness = SocketEvent::from(event);
             input.is_readable |= readiness.is_readable;
             input.requires_drain = readiness.requires_drain;
-            self.pending_tokens.push(event.token());
+            if !std::mem::replace(&mut input.is_queued, true) {
+                self.queue.push_stream(input.get_caller(), event.token());
+            }
             if event.is_writable() {
                 self.replies.send_replies(&input.output, |_| ());
             }
         }
-        while let Ok(input) = self.new_streams.try_recv() {
+        while let Ok(mut input) = self.new_streams.try_recv() {
             self.last_token.0 += 1;
             let interest = Interest::READABLE | Interest::WRITABLE;
             let registry = self.poll.registry();
@@ -168,9 +200,10 @@ impl Reader {
                 self.last_token,
                 interest,
             )?;
+            input.is_queued = true;
+            self.queue.push_stream(input.get_caller(), self.last_token);
             self.streams.insert(self.last_token, input);
-            self.pending_tokens.push(self.last_token);
-            self.buffer.resize(READ_BUFFER_BYTES, 0);
+            self.buffer.resize(ROUND_BYTES, 0);
         }
         Ok(())
     }
@@ -189,10 +222,11 @@ impl Reader {
         });
     }
 
-    /// Returns whether the node is batching commands with its ticks.
-    fn submit_batches(&mut self, mut batches: Vec<CommandBatch>, flush_mode: FlushMode) -> bool {
-        let (node, mut slow_batches) = (&self.replies.server.node, Vec::new());
-        let (is_batching, view) = node.inspect_core(|core| {
+    fn submit_batches(&mut self, mut batches: Vec<CommandBatch>, flush_mode: FlushMode) {
+        let replies = self.replies.clone();
+        let node = &replies.server.node;
+        node.build_and_enqueue_requests(|core| {
+            let mut slow_batches = Vec::new();
             for batch in &mut batches {
                 self.command_count += batch.commands.len();
                 let leader = core.get_leader_hint(GroupId(batch.region));
@@ -200,32 +234,28 @@ impl Reader {
                 let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
                 slow_batches.extend(batch.split_off_commands(&indexes));
             }
-            (core.is_batching_commands(), core.get_cluster_view().clone())
+            self.is_batching = core.is_batching_commands();
+            let batches = batches.into_iter().chain(slow_batches);
+            let requests =
+                batches.map(|batch| self.create_request(batch, core.get_cluster_view().clone()));
+            // This thread decodes the next commands while an I/O thread executes these.
+            let is_busy = self.has_backlog || core.has_command_backlog();
+            let flush_mode = match flush_mode {
+                FlushMode::Immediate if is_busy => FlushMode::Delegated,
+                _ => flush_mode,
+            };
+            (Vec::from_iter(requests), flush_mode)
         });
-        let batches = batches.into_iter().chain(slow_batches);
-        let requests: Vec<_> = batches
-            .filter_map(|batch| self.create_request(batch, view.clone()))
-            .collect();
-        node.enqueue_requests(flush_mode, requests);
-        is_batching
     }
 
-    /// Returns `None` if the batch has been refused for lack of memory.
     fn create_request(
         &self,
         batch: CommandBatch,
         view: Arc<ClusterView>,
-    ) -> Option<(Request, ResponseCallback)> {
+    ) -> (Request, ResponseCallback) {
         let (replies, addresses) = (self.replies.clone(), batch.addresses);
-        let sizes = addresses.iter().map(|address| address.size.byte_count);
-        let reservation = (replies.server.request_bytes.all_bytes).reserve_amount(sizes.sum());
-        if let Err(error) = reservation {
-            replies.send_results(&addresses, None, Err::<std::iter::Empty<_>, _>(error));
-            return None;
-        }
         let request = RegionRequest::ExecuteCommands(batch.commands);
         let callback = move |result: RequestResult| {
-            drop(reservation);
             let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
                 leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| {
                     LeaderHint {
@@ -242,9 +272,9 @@ impl Reader {
             };
             replies.send_results(&addresses, hint.as_ref(), encode_results());
         };
-        Some((
+        (
             Request::Region(RegionId(batch.region), request),
             Box::new(callback),
-        ))
+        )
     }
 }

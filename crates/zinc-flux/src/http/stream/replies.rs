@@ -54,13 +54,10 @@ impl ReplyQueue {
         }
     }
 
-    /// Answers a command that was not submitted.
-    pub fn send_error(&self, stream: &SharedOutput, index: u64, error: ApiError) {
-        self.server.metrics.record_command_error(&error);
-        let results = std::iter::once((index, Err(error)));
-        self.send_replies(stream, |output| {
-            output.push_results(Window::default(), results)
-        });
+    /// Answers the commands with `indexes`, which were not submitted.
+    pub fn send_error(&self, stream: &SharedOutput, indexes: Vec<u64>, error: ApiError) {
+        (self.server.metrics).record_command_errors(&error, indexes.len());
+        self.send_replies(stream, |output| output.push_error(indexes, error));
     }
 
     /// Sends one result per address, or one error to all of them. Each stream first gets `hint`.
@@ -74,7 +71,9 @@ impl ReplyQueue {
             Ok(results) => results.next(),
             Err(error) => Some(Err(error.clone())),
         })
-        .map(|result| result.inspect_err(|error| self.server.metrics.record_command_error(error)));
+        .map(|result| {
+            result.inspect_err(|error| self.server.metrics.record_command_errors(error, 1))
+        });
         for addresses in addresses.chunk_by(|left, right| left.output.is_same(&right.output)) {
             let mut window = Window::default();
             (addresses.iter()).for_each(|address| window.add_window(address.size));
