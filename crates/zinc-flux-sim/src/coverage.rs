@@ -55,6 +55,8 @@ pub enum FaultPath {
     LinkThrottled,
     /// A repeated command received its original result.
     CommandDeduplicated,
+    /// A command that was not admitted was found not to have been executed.
+    RefusalVerified,
     /// An audit could not reach every region.
     AuditIncomplete,
     /// A linearizable read was compared with the acknowledged writes.

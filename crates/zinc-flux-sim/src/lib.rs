@@ -21,4 +21,4 @@ pub use cell_checker::{CellCheckCounts, CellChecker};
 pub use coverage::{Coverage, FaultPath};
 pub use options::SimulationOptions;
 pub use scenario::{Outcome, Scenario, simulate_workload};
-pub use tasks::Action;
+pub use tasks::{Action, Flood};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::Tuning;
+use zinc_flux_cluster::{AdmissionConfig, Tuning};
 use zinc_flux_storage::StorageConfig;
 
 use crate::CellChecker;
@@ -12,6 +12,8 @@ use crate::CellChecker;
 pub struct SimulationOptions {
     /// Node `n` uses element `n % len`.
     pub tunings: Vec<Tuning>,
+    /// Every node's limits on commands.
+    pub admission: AdmissionConfig,
     /// Size limits of every node's log. The identity fields are ignored.
     pub storage: StorageConfig,
     /// The shortest sync. A sync takes up to twice as long, plus a nanosecond per byte.
@@ -34,6 +36,7 @@ impl Default for SimulationOptions {
     fn default() -> Self {
         Self {
             tunings: vec![Tuning::default()],
+            admission: AdmissionConfig::default(),
             storage: StorageConfig::new(0, 0),
             sync_latency: Duration::from_micros(500),
             max_tick_duration: Duration::ZERO,

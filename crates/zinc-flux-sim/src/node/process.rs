@@ -72,6 +72,7 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             .get_rack_index(index)
             .map(|rack| format!("rack-{rack}")),
         tuning: tunings[index as usize % tunings.len()],
+        admission: environment.options.admission,
         link_events: true,
         min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))

@@ -21,7 +21,7 @@ use zinc_flux_workload::{
 use crate::cluster::{Cluster, PacketEditor};
 use crate::node::{Environment, Node};
 use crate::simulation::Simulation;
-use crate::{Action, Coverage, SimulationOptions, tasks};
+use crate::{Action, Coverage, Flood, SimulationOptions, tasks};
 
 /// How far a key may be dated ahead of its leader's clock.
 const MAX_CLOCK_LAG_MS: f64 = 60_000.0;
@@ -86,6 +86,8 @@ pub struct Scenario {
     pub has_traders: bool,
     /// Whether regions and borders are added and removed beside those of the workload.
     pub changes_topology: bool,
+    /// Commands beyond a region's capacity. See [`set_flood`](Self::set_flood).
+    pub flood: Option<Flood>,
 }
 
 /// The result of a scenario.
@@ -117,7 +119,13 @@ impl Scenario {
             actions: Vec::new(),
             has_traders: false,
             changes_topology: false,
+            flood: None,
         }
+    }
+
+    /// Adds `flood`, and lowers the capacity of the nodes so that it overloads them.
+    pub fn set_flood(&mut self, flood: Flood) {
+        (self.flood, self.options.admission) = (Some(flood), Flood::ADMISSION);
     }
 
     /// Runs the scenario, and checks safety throughout and liveness after the faults stop.
@@ -180,12 +188,18 @@ impl Scenario {
             simulation.spawn_task(tasks::read_cells(simulation.clone(), checker));
         }
         let (client, has_traders) = (simulation.clone(), self.has_traders);
-        let changes_topology = self.changes_topology;
+        let (changes_topology, flood) = (self.changes_topology, self.flood);
         let (players, all_replies) = async move {
             let trades = OptionFuture::from(has_traders.then(|| tasks::run_trades(&client)));
             let changes =
                 OptionFuture::from(changes_topology.then(|| tasks::run_topology_changes(&client)));
-            futures::join!(tasks::run_players(&client, Duration::MAX), trades, changes)
+            let flood = OptionFuture::from(flood.map(|flood| tasks::run_flood(&client, flood)));
+            futures::join!(
+                tasks::run_players(&client, Duration::MAX),
+                trades,
+                changes,
+                flood
+            )
         }
         .remote_handle();
         simulation.spawn_task(players);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use zinc_flux_cluster::Tuning;
+use zinc_flux_ledger::RegionId;
 use zinc_flux_workload::Workload;
 use zinc_flux_workload::file::{FramePhase, InitialPlacement, Waypoint};
 
 use super::Scenario;
 use super::random_faults::{add_random_faults, choose_value};
-use crate::{Action, SimulationOptions};
+use crate::{Action, Flood, SimulationOptions};
 
 impl Scenario {
     /// Returns a random scenario within the fault model.
@@ -33,6 +34,17 @@ impl Scenario {
             tuning.location_report_interval_ms = choose_value(rng, &[10, 100, 500, 20_000]);
         }
         scenario.changes_topology = rng.bool();
+        if rng.u8(..10) == 0 {
+            let load_duration = Duration::from_secs_f64(scenario.workload.run.duration_s);
+            let duration = load_duration.min(Duration::from_secs(2));
+            scenario.set_flood(Flood {
+                region: RegionId(rng.u32(..2)),
+                start: (load_duration - duration).mul_f64(rng.f64()),
+                duration,
+                overload_factor: choose_value(rng, &[3, 10]),
+                max_latency: None,
+            });
+        }
         scenario
     }
 }
