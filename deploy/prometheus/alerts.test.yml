@@ -48,6 +48,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'zinc_flux_cluster_overload_commands_per_second{job="zinc-flux", instance="a", region="7", caller="gateway"}'
+        values: _x10 300000x30
+    alert_rule_test:
+      - { alertname: ZincFluxCommandOverload, eval_time: 10m }
+      - alertname: ZincFluxCommandOverload
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux, region: "7", caller: gateway }
+            exp_annotations: { summary: "Commands of gateway overload region 7" }
+
+  - interval: 1m
+    input_series:
       - { series: 'up{job="zinc-flux", instance="a"}', values: 1x40 }
       - { series: 'zinc_flux_cluster_nodes{job="zinc-flux", instance="a"}', values: 3x9 stale }
     alert_rule_test:

@@ -24,6 +24,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} regions tick below 90% of their rate" }
 
+      - alert: ZincFluxCommandOverload
+        expr: max by (job, region, caller) (zinc_flux_cluster_overload_commands_per_second)
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Commands of {{ $labels.caller }} overload region {{ $labels.region }}" }
+
       - alert: ZincFluxDirectoryUnavailable
         expr: count by (job) (up{job="zinc-flux"}) unless count by (job) (zinc_flux_cluster_nodes)
         for: 1m

@@ -67,6 +67,7 @@ impl ClusterStatus {
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
         problems.extend(self.iter_serving_problems());
+        problems.extend(self.iter_command_problems());
         problems.extend(
             self.iter_link_problems()
                 .chain(self.iter_delivery_problems()),
@@ -245,6 +246,25 @@ impl ClusterStatus {
                 problem.regions.push(region.id)
             });
         }
+    }
+
+    /// Lists the regions that commands overload, with one problem for those with the same heaviest callers.
+    fn iter_command_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut regions_by_callers: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for region in &self.regions {
+            if let Some(overload) = &region.command_overload {
+                let callers = overload.heaviest_callers.iter();
+                let names = Vec::from_iter(callers.map(|load| format!("{:?}", load.caller)));
+                regions_by_callers.entry(names).or_default().push(region.id);
+            }
+        }
+        regions_by_callers.into_iter().map(|(names, regions)| {
+            let message = format!(
+                "commands arrive faster than they are executed, and are delayed or refused; the heaviest callers are {}",
+                names.join(", ")
+            );
+            ClusterProblem { regions, ..ClusterProblem::new(Severity::Warning, message) }
+        })
     }
 
     fn iter_delivery_problems(&self) -> impl Iterator<Item = ClusterProblem> {

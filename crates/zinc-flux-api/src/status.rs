@@ -229,6 +229,27 @@ pub struct RegionStatus {
     /// Up to 8 regions that refuse this one's deliveries or do not answer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_receivers: Vec<u32>,
+    /// Present while commands arrive faster than the region executes them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command_overload: Option<CommandOverload>,
+}
+
+/// The commands that have waited at a region's leader during the last second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommandOverload {
+    /// Their mean time from arrival to execution.
+    pub queueing_delay_ms: u64,
+    /// Up to 3 callers, in descending order of the work that they caused.
+    pub heaviest_callers: Vec<CallerLoad>,
+}
+
+/// One caller's part in a [`CommandOverload`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CallerLoad {
+    /// The name of the token, or the caller that a host has given its commands.
+    pub caller: String,
+    /// Its executed commands per second. Refused ones do not count.
+    pub commands_per_s: u32,
 }
 
 /// A border whose transfers are limited or stopped.

@@ -9,6 +9,7 @@
  *   blocked_cause: string | null}} Group
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
  *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
+ *   command_overload?: {queueing_delay_ms: number},
  *   neighbors: number[], account_count: number, escrow_fraction: number,
  *   closed_neighbors: number[], cell_count: number, degraded_links: DegradedLink[]}} Region
  * @typedef {{id: number, http_url: string, machine: string, state: string, is_live: boolean,

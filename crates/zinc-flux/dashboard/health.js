@@ -61,8 +61,8 @@ function summarizeProblems(status) {
   if (problems.length === 0) return ["healthy", "Healthy"];
   /** @type {Map<string, number>} */
   const regionCounts = new Map();
-  for (const { state, is_overloaded: isOverloaded } of regions) {
-    const label = isOverloaded ? "overloaded" : state;
+  for (const { state, is_overloaded: isOverloaded, command_overload: overload } of regions) {
+    const label = isOverloaded || overload ? "overloaded" : state;
     if (label !== "serving") regionCounts.set(label, (regionCounts.get(label) ?? 0) + 1);
   }
   const parts = [

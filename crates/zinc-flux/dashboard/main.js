@@ -103,7 +103,12 @@ function setStatus(status) {
     map.setRegions(status.regions);
     setWorld(status.world);
   } else {
-    const unknownState = { state: "unknown", leader: null, is_overloaded: false };
+    const unknownState = {
+      state: "unknown",
+      leader: null,
+      is_overloaded: false,
+      command_overload: undefined,
+    };
     map.setRegions(map.regions.map((region) => ({ ...region, ...unknownState })));
   }
   renderHealth(status);

@@ -185,7 +185,7 @@ export class WorldMap {
       context.fillText(style.label, x + 12, y + 12);
     }
     if (!["serving", "unknown"].includes(region.state)) fillRegion("#f22", 0.6);
-    if (region.is_overloaded) {
+    if (region.is_overloaded || region.command_overload) {
       context.fillStyle = "#ff8c2e";
       context.fill(
         new Path2D(`M${x + size} ${y + size} h${-size / 2} l${size / 2} ${-size / 2} z`),

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, OnceLock, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -111,10 +111,9 @@ pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
     pub request_source: OnceLock<Weak<dyn RequestSource>>,
     poller: Poller,
-    /// The I/O threads acquire it in order.
+    /// The I/O threads acquire it in order. It notifies of a stop, a lifecycle event, or any event while
+    /// `event_waiter_count` is positive.
     state: NodeLock<DriverState>,
-    /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
-    state_changed: Condvar,
 }
 
 pub(crate) struct DriverState {
@@ -162,7 +161,6 @@ impl Driver {
             request_source: OnceLock::new(),
             poller,
             state: NodeLock::new(state),
-            state_changed: Condvar::new(),
         }
     }
 
@@ -229,7 +227,7 @@ impl Driver {
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
         state.snapshot_jobs = None;
-        self.state_changed.notify_all();
+        self.state.notify_waiters();
         self.wake_io_thread();
     }
 
@@ -241,12 +239,12 @@ impl Driver {
 
     /// Blocks until `is_satisfied` holds, the node stops or `timeout` passes in real time.
     pub fn wait_until<'a>(
-        &self,
+        &'a self,
         state: StateGuard<'a>,
         timeout: Duration,
         is_satisfied: impl Fn(&DriverState) -> bool,
     ) -> StateGuard<'a> {
-        self.stop_if_poisoned(state.wait_while(&self.state_changed, timeout, |state| {
+        self.stop_if_poisoned(self.state.wait_while(state, timeout, |state| {
             state.exit_result.is_none() && !is_satisfied(state)
         }))
     }
@@ -307,7 +305,7 @@ impl Driver {
         }
         let has_awaited_event = state.event_waiter_count > 0 && !state.events.is_empty();
         if has_awaited_event || state.events.has_lifecycle_event != had_lifecycle_event {
-            self.state_changed.notify_all();
+            self.state.notify_waiters();
         }
         if let Some(error) = state.core.get_fatal_error().cloned() {
             self.stop_node(state, Err(error.into()));
@@ -395,8 +393,12 @@ impl Driver {
                 .take()
                 .and_then(|batch| Some((state.writer.take()?, batch)));
 
+            let has_backlog = state.core.has_command_backlog();
             drop(state);
             self.run_callbacks(responses);
+            if has_backlog && write.is_none() {
+                self.state.yield_to_waiters();
+            }
             match (write, role) {
                 (Some((writer, batch)), IoRole::Primary) => {
                     self.poller.enable_standby()?;

@@ -2,18 +2,28 @@
 //!
 //! [`Mutex`] is not fair: a thread that unlocks it and locks it again usually overtakes one that
 //! sleeps. An I/O thread with a series of long steps would so keep the other from passing packets
-//! and finished syncs to the node, until its peers suspect it.
+//! and finished syncs to the node, until its peers suspect it. A thread that works through a backlog
+//! would keep out the ticks.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::{Duration, Instant};
 
 use zinc_flux_cluster::DurationHistogram;
 
+/// A waiter that takes longer to wake has no CPU, and is not waited for.
+const MAX_YIELD_DURATION: Duration = Duration::from_micros(500);
+
 pub(crate) struct NodeLock<T> {
     contents: Mutex<Contents<T>>,
     /// Held by the thread that waits in `lock_in_order`.
     turnstile: Mutex<()>,
+    /// How many waits for `contents` have begun, and how many have ended.
+    begun_wait_count: AtomicU64,
+    ended_wait_count: AtomicU64,
+    /// The condition has a mutex of its own, so that a thread which it wakes counts as a waiter.
+    condition: (Mutex<()>, Condvar),
 }
 
 struct Contents<T> {
@@ -31,12 +41,64 @@ impl<T> NodeLock<T> {
                 max_hold: Duration::ZERO,
             }),
             turnstile: Mutex::new(()),
+            begun_wait_count: AtomicU64::new(0),
+            ended_wait_count: AtomicU64::new(0),
+            condition: Default::default(),
         }
     }
 
     /// May overtake any waiting thread.
     pub fn lock(&self) -> NodeGuard<'_, T> {
-        NodeGuard::new(self.contents.lock().unwrap_or_else(PoisonError::into_inner))
+        if let Ok(contents) = self.contents.try_lock() {
+            return NodeGuard::new(contents);
+        }
+        self.begun_wait_count.fetch_add(1, Ordering::Relaxed);
+        let contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        self.ended_wait_count.fetch_add(1, Ordering::Relaxed);
+        NodeGuard::new(contents)
+    }
+
+    /// Returns once as many threads have acquired the lock as wait for it now. Call it without the lock.
+    pub fn yield_to_waiters(&self) {
+        let (wait_count, start_time) = (
+            self.begun_wait_count.load(Ordering::Relaxed),
+            Instant::now(),
+        );
+        while self.ended_wait_count.load(Ordering::Relaxed) < wait_count
+            && start_time.elapsed() < MAX_YIELD_DURATION
+        {
+            std::thread::yield_now();
+        }
+    }
+
+    /// Like [`Condvar::wait_timeout_while`], with [`notify_waiters`](Self::notify_waiters).
+    pub fn wait_while<'a>(
+        &'a self,
+        mut guard: NodeGuard<'a, T>,
+        timeout: Duration,
+        is_waiting: impl Fn(&T) -> bool,
+    ) -> NodeGuard<'a, T> {
+        let start_time = Instant::now();
+        while is_waiting(&guard) && start_time.elapsed() < timeout {
+            let condition_guard = self
+                .condition
+                .0
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner);
+            drop(guard);
+            drop((self.condition.1).wait_timeout(
+                condition_guard,
+                timeout.saturating_sub(start_time.elapsed()),
+            ));
+            guard = self.lock();
+        }
+        guard
+    }
+
+    /// Makes each [`wait_while`](Self::wait_while) check its condition again. Call it with the lock.
+    pub fn notify_waiters(&self) {
+        drop(self.condition.0.lock());
+        self.condition.1.notify_all();
     }
 
     /// Never overtakes the thread that [`has_ordered_waiter`](Self::has_ordered_waiter) reports.
@@ -57,56 +119,27 @@ impl<T> NodeLock<T> {
 }
 
 pub(crate) struct NodeGuard<'a, T> {
-    /// `None` only during `wait_while`.
-    contents: Option<MutexGuard<'a, Contents<T>>>,
+    contents: MutexGuard<'a, Contents<T>>,
     start_time: Instant,
 }
 
 impl<'a, T> NodeGuard<'a, T> {
     fn new(contents: MutexGuard<'a, Contents<T>>) -> Self {
+        let start_time = Instant::now();
         Self {
-            contents: Some(contents),
-            start_time: Instant::now(),
+            contents,
+            start_time,
         }
-    }
-
-    fn get_contents(&self) -> &Contents<T> {
-        self.contents.as_ref().expect("the lock is held")
-    }
-
-    fn get_contents_mut(&mut self) -> &mut Contents<T> {
-        self.contents.as_mut().expect("the lock is held")
-    }
-
-    /// Records the hold, and returns the guard that still has the mutex.
-    fn end_hold(&mut self) -> Option<MutexGuard<'a, Contents<T>>> {
-        let (mut contents, duration) = (self.contents.take()?, self.start_time.elapsed());
-        contents.holds.record_samples(duration, 1);
-        contents.max_hold = contents.max_hold.max(duration);
-        Some(contents)
-    }
-
-    /// Like [`Condvar::wait_timeout_while`]. The wait is no part of a hold.
-    pub fn wait_while(
-        mut self,
-        condition: &Condvar,
-        timeout: Duration,
-        mut is_waiting: impl FnMut(&T) -> bool,
-    ) -> Self {
-        let contents = self.end_hold().expect("the lock is held");
-        let result =
-            condition.wait_timeout_while(contents, timeout, |contents| is_waiting(&contents.value));
-        Self::new(result.unwrap_or_else(PoisonError::into_inner).0)
     }
 
     /// Returns the durations of all earlier holds.
     pub fn get_holds(&self) -> DurationHistogram {
-        self.get_contents().holds
+        self.contents.holds
     }
 
     /// Returns the longest hold that has ended since the previous call.
     pub fn take_max_hold(&mut self) -> Duration {
-        std::mem::take(&mut self.get_contents_mut().max_hold)
+        std::mem::take(&mut self.contents.max_hold)
     }
 }
 
@@ -114,19 +147,21 @@ impl<T> Deref for NodeGuard<'_, T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.get_contents().value
+        &self.contents.value
     }
 }
 
 impl<T> DerefMut for NodeGuard<'_, T> {
     fn deref_mut(&mut self) -> &mut T {
-        &mut self.get_contents_mut().value
+        &mut self.contents.value
     }
 }
 
 impl<T> Drop for NodeGuard<'_, T> {
     fn drop(&mut self) {
-        self.end_hold();
+        let duration = self.start_time.elapsed();
+        self.contents.holds.record_samples(duration, 1);
+        self.contents.max_hold = self.contents.max_hold.max(duration);
     }
 }
 

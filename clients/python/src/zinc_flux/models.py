@@ -98,6 +98,20 @@ class CellRange(BaseModel):
     cells: dict[str, list[int]]
 
 
+class CallerLoad(BaseModel):
+    """One caller's executed commands in an overloaded region."""
+
+    caller: str
+    commands_per_s: int
+
+
+class CommandOverload(BaseModel):
+    """The commands that have waited at a region's leader during the last second."""
+
+    queueing_delay_ms: int
+    heaviest_callers: list[CallerLoad]
+
+
 class Region(BaseModel):
     """The state of one region. It may lag. Without a `leader`, its figures are outdated or zero."""
 
@@ -111,6 +125,7 @@ class Region(BaseModel):
     neighbors: list[int]
     closed_neighbors: list[int]
     blocked_cause: str | None
+    command_overload: CommandOverload | None = None
 
 
 class FeedEntry(BaseModel):

@@ -1,6 +1,6 @@
 //! The writes that wait for an open tick to end, for earlier records to commit, or for a slice.
 //!
-//! Invariant: callers take turns. A round holds up to `ROUND_COST` of each caller's commands, in order
+//! Invariant: callers take turns. A round holds up to half a slice of each caller's commands, in order
 //! of arrival, so a caller without a backlog waits for one round at most.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,8 +19,6 @@ use crate::message::{
 };
 use crate::request::ReplyTo;
 
-const ROUND_COST: u64 = 128 << 10;
-
 struct QueuedWrite {
     reply_to: ReplyTo,
     request: AnyRegionRequest,
@@ -35,11 +33,15 @@ pub(super) struct WriteQueue {
     round: u64,
     sequence: u64,
     /// For each caller whose commands reach into the current round or beyond, where they end. Round
-    /// `n` starts at `n * ROUND_COST`.
+    /// `n` starts at `n` times the cost of a round.
     caller_positions: FxHashMap<Arc<str>, u64>,
     /// The requests that would log a marker which must wait. Later requests pass them.
     postponed_writes: VecDeque<QueuedWrite>,
     pub overload_meter: OverloadMeter,
+}
+
+fn get_round_cost(context: &Context) -> u64 {
+    (context.config.admission.slice_cost as u64).div_ceil(2)
 }
 
 fn check_count(name: &str, count: usize) -> Result<(), RequestError> {
@@ -95,8 +97,9 @@ impl WriteQueue {
                 .caller_positions
                 .entry(ticket.caller.clone())
                 .or_default();
-            round = round.max(*position / ROUND_COST);
-            *position = (*position).max(round * ROUND_COST) + cost as u64;
+            let round_cost = get_round_cost(context);
+            round = round.max(*position / round_cost);
+            *position = (*position).max(round * round_cost) + cost as u64;
             admission = Some((ticket, now));
         }
         self.sequence += 1;
@@ -119,7 +122,7 @@ impl WriteQueue {
             if let Some(write) = self.postponed_writes.pop_front_if(|_| admits_markers) {
                 break write;
             }
-            let write = self.pop_in_turn()?;
+            let write = self.pop_in_turn(get_round_cost(context))?;
             if admits_markers || !may_log_marker(&write.request) {
                 break write;
             }
@@ -136,12 +139,12 @@ impl WriteQueue {
         Some((write.reply_to, write.request))
     }
 
-    fn pop_in_turn(&mut self) -> Option<QueuedWrite> {
+    fn pop_in_turn(&mut self, round_cost: u64) -> Option<QueuedWrite> {
         let ((round, _), write) = self.writes.pop_first()?;
         if self.writes.is_empty() {
             self.caller_positions.clear();
         } else if round > self.round {
-            (self.caller_positions).retain(|_, position| *position > round * ROUND_COST);
+            (self.caller_positions).retain(|_, position| *position > round * round_cost);
         }
         self.round = round;
         Some(write)

@@ -20,13 +20,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout_at;
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{Scope, WORLD_HEADER};
 
+use super::buffer_quota::BufferReservation;
 use super::connections::Connection;
-use super::limits::BodyReservation;
 use super::problem::{ApiError, ApiResult, PROBLEM_CONTENT_TYPE};
 use super::session::{ServerState, Session};
 
@@ -37,7 +36,7 @@ const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
 /// An upload, whose size is that of a region, has `io_timeout_ms` for each part of this size.
 const UPLOAD_STEP_BYTES: usize = 64 << 10;
 
-/// A larger body for an endpoint of the `read` scope takes only its token's reserve. With the default
+/// A larger body for an endpoint of the `read` scope takes only spare memory. With the default
 /// limits, a body of this size on every connection takes a quarter of `max_buffered_bytes`.
 const MAX_SHARED_READ_BODY_BYTES: usize = 1 << 10;
 
@@ -87,6 +86,7 @@ pub(super) async fn admit_request(
     }
     // A world whose creation is incomplete may be given up, so no client pins it.
     let world_id = (session.view.is_running()).then(|| server.world_header.value.clone());
+    let response_share = session.get_response_share();
     parts.extensions.insert(session);
     let mut response = next.run(Request::from_parts(parts, body.into())).await;
     if let Some(world_id) = world_id {
@@ -96,9 +96,7 @@ pub(super) async fn admit_request(
         return Ok(response);
     }
     let (parts, body) = response.into_parts();
-    let body = server
-        .response_bytes
-        .track_buffer(take_buffer(body).await?)?;
+    let body = response_share.track_buffer(take_buffer(body).await?)?;
     Ok(Response::from_parts(parts, body.into()))
 }
 
@@ -127,11 +125,11 @@ impl AdmissionPolicy {
         Ok(())
     }
 
-    fn reserve_body(&self, session: &Session, byte_count: usize) -> ApiResult<BodyReservation> {
+    fn reserve_body(&self, session: &Session, byte_count: usize) -> ApiResult<BufferReservation> {
         if self.scopes.contains(&Scope::Read) && byte_count > MAX_SHARED_READ_BODY_BYTES {
-            return session.reserve_unshared_body(byte_count);
+            return session.get_request_share().reserve_spare_bytes(byte_count);
         }
-        session.reserve_body(byte_count)
+        session.get_request_share().reserve_bytes(byte_count)
     }
 
     /// Reserves the declared length at once, and the memory of a chunked body as it arrives.
@@ -139,7 +137,7 @@ impl AdmissionPolicy {
         &self,
         session: &Session,
         mut body: Body,
-    ) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
+    ) -> ApiResult<(Bytes, BufferReservation)> {
         let check_length = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= self.max_body_bytes => Ok(length),
             _ => Err(ApiError::from_size_limit("body", self.max_body_bytes)),
@@ -165,7 +163,7 @@ impl AdmissionPolicy {
                 bytes.extend_from_slice(&chunk);
             }
         }
-        Ok((bytes.into(), reservation.complete_body()))
+        Ok((bytes.into(), reservation))
     }
 }
 

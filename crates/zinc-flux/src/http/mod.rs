@@ -5,6 +5,7 @@
 //! threads, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
 
 mod admission;
+mod buffer_quota;
 mod connections;
 mod dashboard;
 mod endpoints;

@@ -12,7 +12,8 @@ use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, Cont
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
-use super::limits::{BodyReservation, HttpLimits, Quota, RateLimiter, RequestQuota};
+use super::buffer_quota::{BufferQuota, TokenShare};
+use super::limits::{HttpLimits, Quota, RateLimiter};
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
@@ -30,8 +31,8 @@ const BULK_READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct ServerState {
     pub node: NodeHandle,
     pub limits: HttpLimits,
-    pub request_bytes: RequestQuota,
-    pub response_bytes: Quota,
+    request_bytes: Arc<BufferQuota>,
+    response_bytes: Arc<BufferQuota>,
     pub streams: Quota,
     pub metrics: HttpMetrics,
     pub bootstrap_token_hash: Option<[u8; 32]>,
@@ -50,8 +51,8 @@ impl ServerState {
             world_header: WorldHeader::new(node.get_config()),
             node,
             limits,
-            request_bytes: RequestQuota::new(limits.max_buffered_bytes),
-            response_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
+            request_bytes: BufferQuota::new(limits.max_buffered_bytes),
+            response_bytes: BufferQuota::new(limits.max_buffered_bytes),
             streams: Quota::new("max_stream_count", limits.max_stream_count),
             metrics: HttpMetrics::default(),
             bootstrap_token_hash: config
@@ -187,14 +188,19 @@ impl Session {
         Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail))
     }
 
-    pub fn reserve_body(&self, byte_count: usize) -> ApiResult<BodyReservation> {
-        self.server
-            .request_bytes
-            .reserve_body(self.token_hash, byte_count)
+    /// Returns the token's memory for request bodies and stream messages.
+    pub fn get_request_share(&self) -> TokenShare {
+        (self.server.request_bytes).get_share(self.token_hash, self.count_tokens())
     }
 
-    pub fn reserve_unshared_body(&self, byte_count: usize) -> ApiResult<BodyReservation> {
-        (self.server.request_bytes).reserve_unshared_body(self.token_hash, byte_count)
+    /// Returns the token's memory for unsent responses.
+    pub fn get_response_share(&self) -> TokenShare {
+        (self.server.response_bytes).get_share(self.token_hash, self.count_tokens())
+    }
+
+    /// The bootstrap token counts too.
+    fn count_tokens(&self) -> usize {
+        self.view.tokens.len() + 1
     }
 
     pub fn check_rate(&self) -> ApiResult<()> {

@@ -43,7 +43,7 @@ use crate::{IoMetrics, PacketFilter};
 const LISTENER_TOKEN: Token = Token(0);
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// The reads per socket event, after which other sockets and the host get the node's lock.
-const MAX_READ_COUNT: usize = 8;
+const MAX_READ_COUNT: usize = 1;
 
 /// What the transport reports to the node.
 #[derive(Debug, PartialEq, Eq)]

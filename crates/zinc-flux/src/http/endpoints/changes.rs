@@ -104,7 +104,7 @@ impl ChangeReader {
             .await?;
         let mut line = serde_json::to_vec(&changes).map_err(ApiError::from_internal)?;
         line.push(b'\n');
-        self.session.server.response_bytes.track_buffer(line.into())
+        self.session.get_response_share().track_buffer(line.into())
     }
 }
 

@@ -61,6 +61,7 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
         && status.directory.leader == Some(node_id.0)
     {
         register_cluster_metrics(&mut registry, &status);
+        register_overload_metrics(&mut registry, &status);
         register_quantity_metrics(&mut registry, status.last_audit);
     }
     let mut text = String::new();
@@ -108,6 +109,7 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("failed_ticks", "Ticks that panicked or timed out", core.failed_tick_count),
         ("commands", "Commands committed as leader", core.committed_command_count),
         ("overloaded_requests", "Requests refused by a full queue", core.overloaded_request_count),
+        ("not_admitted_commands", "Commands that this node refused for lack of credit", core.not_admitted_command_count),
         ("sent_frames", "Frames sent", core.sent_frame_count),
         ("retransmitted_frames", "Frames sent again", core.retransmitted_frame_count),
         ("received_frames", "Frames received", core.received_frame_count),
@@ -122,6 +124,8 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("replicas", "Regions with a replica on this node", core.replica_count.into()),
         ("led_regions", "Regions that this node leads", core.leader_count.into()),
     ]);
+    let delays = ConstHistogram(core.queueing_delays);
+    registry.register("command_queueing_seconds", "Waits of commands at this node's leaders", delays);
 }
 
 #[rustfmt::skip]
@@ -214,6 +218,24 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
                 count_links(|link| link.is_halted),
             ),
         ],
+    );
+}
+
+fn register_overload_metrics(registry: &mut Registry, status: &ClusterStatus) {
+    let rates = Family::<[(&str, String); 2], Gauge>::default();
+    for region in &status.regions {
+        for load in (region.command_overload.iter()).flat_map(|overload| &overload.heaviest_callers)
+        {
+            // The encoder escapes nothing, and a host may give its commands any caller.
+            let caller = load.caller.replace(['"', '\\', '\n'], "_");
+            let labels = [("region", region.id.to_string()), ("caller", caller)];
+            rates.get_or_create(&labels).set(load.commands_per_s.into());
+        }
+    }
+    registry.register(
+        "cluster_overload_commands_per_second",
+        "Executed commands of the heaviest callers of each region that commands overload",
+        rates,
     );
 }
 

@@ -2,8 +2,9 @@
 
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    ClusterProblem, ClusterStatus, DegradedLink, DuplicateAccount, GroupState, GroupStatus,
-    NodeState, NodeStatus, RegionList, RegionStatus, Severity, ShardStatus,
+    CallerLoad, ClusterProblem, ClusterStatus, CommandOverload, DegradedLink, DuplicateAccount,
+    GroupState, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus, Severity,
+    ShardStatus,
 };
 use zinc_flux_cluster::control::{
     self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
@@ -176,6 +177,21 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
             .map(|region| region.0)
             .collect(),
         degraded_links: links.map(|link| encode_link(registry, link)).collect(),
+        command_overload: (status.and_then(|status| status.command_overload.as_deref()))
+            .filter(|_| region.group.leader.is_some())
+            .map(encode_overload),
+    }
+}
+
+fn encode_overload(overload: &zinc_flux_cluster::CommandOverload) -> CommandOverload {
+    let callers = overload.heaviest_callers.iter().cloned();
+    CommandOverload {
+        queueing_delay_ms: overload.queueing_delay.as_millis() as u64,
+        heaviest_callers: (callers.map(|(caller, commands_per_s)| CallerLoad {
+            caller,
+            commands_per_s,
+        }))
+        .collect(),
     }
 }
 

@@ -19,8 +19,8 @@ use super::batches::BatchBuilder;
 use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
 use super::parser::{parse_command, parse_moves};
 use super::replies::{ReplyAddress, ReplyQueue};
+use crate::http::buffer_quota::BufferReservation;
 use crate::http::endpoints::commands::{decode_command, execute_in_region};
-use crate::http::limits::BodyReservation;
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
 
@@ -50,7 +50,7 @@ pub(super) struct Input {
     bytes: Vec<u8>,
     has_messages: bool,
     /// The memory of `bytes`.
-    reservation: Option<BodyReservation>,
+    reservation: Option<BufferReservation>,
 }
 
 impl Input {
@@ -140,12 +140,16 @@ impl Input {
         if self.bytes.len() <= MAX_UNTRACKED_BYTES {
             self.bytes.shrink_to(2 * MAX_UNTRACKED_BYTES);
         } else if self.has_messages || self.bytes.len() <= MAX_BODY_BYTES {
-            self.reservation = Some(self.session.reserve_body(self.bytes.len())?);
+            self.reservation = Some(
+                self.session
+                    .get_request_share()
+                    .reserve_bytes(self.bytes.len())?,
+            );
         } else {
             let error = create_size_error(self.encoding);
             let mut output = self.output.lock();
             output.push_error(vec![self.next_index], error.clone());
-            output.flush_bytes(&self.session.server.response_bytes);
+            output.flush_bytes();
             return Err(error);
         }
         Ok(())
@@ -215,12 +219,20 @@ impl Input {
                 refusal.1.push(index);
                 continue;
             }
-            if let Some(Err(error)) =
-                region.map(|region| batches.check_credit(node, caller, region))
-            {
-                let refusal =
-                    (refusals.entry(region)).or_insert_with(|| (error.clone().into(), Vec::new()));
-                refusal.1.push(index);
+            let mut has_credit = |region| {
+                let result = batches
+                    .check_credit(node, caller, region)
+                    .inspect_err(|&error| {
+                        let create_refusal = || (error.clone().into(), Vec::new());
+                        refusals
+                            .entry(Some(region))
+                            .or_insert_with(create_refusal)
+                            .1
+                            .push(index);
+                    });
+                result.is_ok()
+            };
+            if region.is_some_and(|region| !has_credit(region)) {
                 continue;
             }
             decoded_count += 1;
@@ -231,6 +243,11 @@ impl Input {
             let result = self.decode_message(body, &mut operations, &mut size);
             let output = self.output.clone();
             match result {
+                Ok(DecodedMessage::Ready(late_region, _))
+                    if region.is_none() && !has_credit(late_region) =>
+                {
+                    continue;
+                }
                 Ok(DecodedMessage::Ready(region, command)) => batches.push_command(
                     region,
                     command,

@@ -75,11 +75,8 @@ impl CommandStreams {
         bytes: Vec<u8>,
     ) {
         let (open_marker, closed_signal) = oneshot::channel();
-        let input = Input::new(
-            session,
-            SharedOutput::new(socket, encoding, open_marker),
-            bytes,
-        );
+        let output = SharedOutput::new(socket, encoding, session.get_response_share(), open_marker);
+        let input = Input::new(session, output, bytes);
         // The reader lives as long as `self`, and dropping the marker is the signal.
         let _ = self.new_streams.send(input);
         self.replies.wake_reader();

@@ -8,12 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use axum::http::StatusCode;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 use zinc_flux_api::{CommandResult, StreamReply};
 
 use super::{ClientSocket, StreamEncoding};
-use crate::http::limits::Quota;
+use crate::http::buffer_quota::{BufferReservation, TokenShare};
 use crate::http::problem::{ApiError, ApiResult};
 
 const MAX_UNANSWERED: Window = Window {
@@ -21,7 +21,7 @@ const MAX_UNANSWERED: Window = Window {
     byte_count: 8 << 20,
     get_count: MAX_BATCH_GET_COUNT,
 };
-/// A larger buffer counts against the node's quota, and is freed once it is empty.
+/// A larger buffer counts against its token's share of the node's memory, and is freed once it is empty.
 pub(super) const MAX_UNTRACKED_BYTES: usize = 64 << 10;
 
 /// The size of some unanswered commands.
@@ -66,7 +66,8 @@ pub(super) struct Output {
     /// Whether a command has got 503 since the reader's latest check for isolation.
     pub has_unavailable_result: bool,
     bytes: Vec<u8>,
-    reservation: Option<OwnedSemaphorePermit>,
+    share: TokenShare,
+    reservation: Option<BufferReservation>,
     /// `None` once the stream is closed, which frees its place among the node's connections.
     open_marker: Option<oneshot::Sender<()>>,
 }
@@ -78,6 +79,7 @@ impl SharedOutput {
     pub fn new(
         socket: ClientSocket,
         encoding: StreamEncoding,
+        share: TokenShare,
         open_marker: oneshot::Sender<()>,
     ) -> Self {
         Self(Arc::new(Mutex::new(Output {
@@ -89,6 +91,7 @@ impl SharedOutput {
             is_queued: false,
             has_unavailable_result: false,
             bytes: Vec::new(),
+            share,
             reservation: None,
             open_marker: Some(open_marker),
         })))
@@ -173,8 +176,8 @@ impl Output {
         }
     }
 
-    /// Writes what the socket accepts. It closes the stream if the rest exceeds `quota`.
-    pub fn flush_bytes(&mut self, quota: &Quota) {
+    /// Writes what the socket accepts. It closes the stream if the rest exceeds its token's share.
+    pub fn flush_bytes(&mut self) {
         let previous_length = self.bytes.len();
         if !self.is_open() || self.socket.write_output(&mut self.bytes).is_err() {
             return self.close_stream();
@@ -185,7 +188,7 @@ impl Output {
         self.reservation = None;
         if self.bytes.len() <= MAX_UNTRACKED_BYTES {
             self.bytes.shrink_to(MAX_UNTRACKED_BYTES);
-        } else if let Ok(reservation) = quota.reserve_amount(self.bytes.len()) {
+        } else if let Ok(reservation) = self.share.reserve_bytes(self.bytes.len()) {
             self.reservation = Some(reservation);
         } else {
             self.close_stream();
@@ -200,6 +203,7 @@ mod tests {
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::http::buffer_quota::BufferQuota;
 
     #[tokio::test]
     #[allow(deprecated, reason = "the node uses the same provider")]
@@ -216,7 +220,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let tcp = TcpStream::connect(listener.local_addr().unwrap()).await;
         let socket = ClientSocket::new(tcp.unwrap(), Some(tls), &mut Vec::new()).unwrap();
-        let output = SharedOutput::new(socket, StreamEncoding::Binary, oneshot::channel().0);
+        let share = BufferQuota::new(std::num::NonZeroU32::MAX).get_share([0; 32], 1);
+        let output = SharedOutput::new(socket, StreamEncoding::Binary, share, oneshot::channel().0);
         assert!(!output.lock().is_idle());
         output.lock().socket.write_output(&mut Vec::new()).unwrap();
         assert!(output.lock().is_idle());

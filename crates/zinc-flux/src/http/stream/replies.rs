@@ -91,7 +91,7 @@ impl ReplyQueue {
         for stream in streams {
             let mut output = stream.lock();
             output.is_queued = false;
-            output.flush_bytes(&self.server.response_bytes);
+            output.flush_bytes();
             if output.is_reader_waiting && !output.is_blocked() {
                 output.is_reader_waiting = false;
                 self.wake_reader();

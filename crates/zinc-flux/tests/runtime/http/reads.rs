@@ -242,7 +242,9 @@ async fn exports_every_metric_of_the_alert_rules() {
         assert!(
             metrics
                 .lines()
-                .any(|line| line.split([' ', '{']).next() == Some(name)),
+                .any(|line| line.split([' ', '{']).next() == Some(name)
+                    // This family has series only during an overload.
+                    || line == format!("# TYPE {name} gauge")),
             "{name} is not exported"
         );
     }

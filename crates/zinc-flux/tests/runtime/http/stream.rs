@@ -173,6 +173,57 @@ async fn a_client_that_reads_late_loses_no_reply() {
     assert!(results.iter().all(|result| result.0 == 200));
 }
 
+/// An open tick stops region 0, so that the commands for it exhaust their credit.
+#[tokio::test]
+async fn overloaded_region_refuses_commands_and_blocks_no_other_on_the_stream() {
+    const COMMAND_COUNT: usize = 70_000;
+    let cluster = HttpCluster::start(1);
+    assert_eq!(
+        cluster.post_new_command(json!([build_mine(42, 1)])).await.0,
+        200
+    );
+    let operation = build_source("ore", 1);
+    let lines = (0..COMMAND_COUNT).map(|index| match index % 2 {
+        0 => format_new_line(operation.clone()),
+        _ => format!(
+            "{{\"region\":0,\"key\":\"{}\",\"operations\":[{operation}]}}\n",
+            generate_command_key()
+        ),
+    });
+    let get = json!({"type": "get", "key": "map"});
+    let lines = String::from_iter(lines.chain([format_line(1, generate_command_key(), get)]));
+    let (mut writer, mut replies) = open_stream(&cluster, &cluster.client_config.token, "").await;
+    let mut tick = Some(cluster.nodes[0].begin_tick(RegionId(0)).unwrap());
+    let mut counts = BTreeMap::<String, usize>::new();
+    let read_replies = async {
+        while counts.values().sum::<usize>() <= COMMAND_COUNT {
+            let reply: Value = serde_json::from_str(&replies.read_line().await.unwrap()).unwrap();
+            let code = reply["problem"]["code"].as_str().unwrap_or("applied");
+            assert_eq!(
+                code == "not_admitted",
+                reply["problem"]["retry_after_ms"].as_u64() > Some(0)
+            );
+            *counts.entry(code.to_owned()).or_default() +=
+                reply["indexes"].as_array().unwrap().len();
+            if reply["indexes"] == json!([COMMAND_COUNT]) {
+                assert_eq!((code, counts["applied"]), ("applied", 1));
+                tick = None;
+            }
+        }
+    };
+    tokio::join!(writer.write_all(lines.as_bytes()), read_replies)
+        .0
+        .unwrap();
+    assert!(
+        tick.is_none() && counts.contains_key("not_admitted"),
+        "{counts:?}"
+    );
+    // On a slow machine, the region counts as stalled before all lines are read.
+    counts.retain(|code, _| code != "not_admitted" && code != "overloaded");
+    let balance = cluster.get_ore_balance(0, 42).await as usize;
+    assert_eq!(counts, [("applied".to_owned(), balance)].into());
+}
+
 #[tokio::test]
 async fn overlapping_commands_join_ticks_and_lone_ones_do_not() {
     let mut cluster = HttpCluster::start(1);
