@@ -3,7 +3,6 @@
 //! Invariant: a command's latency counts from its arrival, which never depends on a reply, and no
 //! reply is recorded after this returns.
 
-use std::iter;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,15 +15,15 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep;
 use zinc_flux::{AssetSelection, Location, Operation, QuantityId};
 use zinc_flux_client::{Client, ClientConfig, api};
-use zinc_flux_workload::history::to_microseconds;
-use zinc_flux_workload::{Plan, PlayerOptions, PlayerRequest, Players};
+use zinc_flux_workload::history::{ReplyOutcome, to_microseconds};
+use zinc_flux_workload::{Observation, Plan, PlayerOptions, PlayerRequest, Players};
 
 use super::progress::RunState;
 use super::submission::{classify_reply, submit_command};
 use crate::clock::{RunClock, get_unix_time};
 
 /// The rate that one task, and so one thread, can generate and send with time to spare.
-const MAX_TASK_COMMANDS_PER_S: f64 = 50_000.0;
+const MAX_TASK_COMMANDS_PER_S: f64 = 150_000.0;
 /// A task that lags sends this many commands before it reads replies again.
 const MAX_BURST_COMMAND_COUNT: usize = 256;
 const CHECKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -147,7 +146,7 @@ impl PlayerTask {
             anyhow::Ok((command.key, classify_reply(&reply)))
         };
         let mut requests = FuturesUnordered::new();
-        let (mut commands, mut observations) = (Vec::new(), Vec::new());
+        let mut observations = Vec::new();
         // The allocation of the last request that ended at once, as a shed one does.
         let mut spare_request = None;
         while !clock.has_reached(state.drain_deadline) {
@@ -161,12 +160,11 @@ impl PlayerTask {
             } else {
                 MAX_BURST_COMMAND_COUNT
             };
-            for request in iter::from_fn(|| players.poll_request(now)).take(max_count) {
-                commands.push(convert_request(&state.plan, &request)?);
-                observations.extend(request.observation);
-            }
-            state.record_observations(observations.drain(..));
-            for command in commands.drain(..) {
+            for _ in 0..max_count {
+                let Some(player_request) = players.poll_request(now) else {
+                    break;
+                };
+                let command = convert_request(&state.plan, &player_request)?;
                 let mut request = match spare_request.take() {
                     Some(mut request) => {
                         Pin::set(&mut request, submit(command));
@@ -175,14 +173,25 @@ impl PlayerTask {
                     None => Box::pin(submit(command)),
                 };
                 // A pending request registers its waker when `requests` first polls it.
-                match request.as_mut().now_or_never().transpose()? {
-                    Some((key, outcome)) => {
-                        observations.push(players.handle_reply(clock.get_time(), key, outcome));
-                        spare_request = Some(request);
+                let Some((key, outcome)) = request.as_mut().now_or_never().transpose()? else {
+                    requests.push(request);
+                    observations.extend(player_request.observation);
+                    continue;
+                };
+                spare_request = Some(request);
+                match (
+                    player_request.observation,
+                    players.handle_reply(clock.get_time(), key, outcome),
+                ) {
+                    (Some(Observation::Command(command)), Observation::Reply(reply))
+                        if reply.outcome == ReplyOutcome::Shed =>
+                    {
+                        observations.push(Observation::Shed(command));
                     }
-                    None => requests.push(request),
+                    (command, reply) => observations.extend(command.into_iter().chain([reply])),
                 }
             }
+            state.record_observations(observations.drain(..));
             let wake_time = match players.get_next_timeout() {
                 None if requests.is_empty() => break,
                 _ if must_wait => now + CHECKER_POLL_INTERVAL,
@@ -193,7 +202,6 @@ impl PlayerTask {
                 yield_now().await;
                 requests.next().now_or_never().flatten()
             } else {
-                state.record_observations(observations.drain(..));
                 tokio::select! {
                     biased;
                     Some(result) = requests.next() => Some(result),

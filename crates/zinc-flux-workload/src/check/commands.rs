@@ -61,6 +61,20 @@ impl CommandChecker {
         self.records.insert(command.key, record);
     }
 
+    pub fn record_shed_command(
+        &mut self,
+        command: &CommandObservation,
+        listener: &mut impl Listener,
+    ) {
+        let reply = ReplyObservation {
+            key: command.key,
+            time_us: command.scheduled_us,
+            outcome: ReplyOutcome::Shed,
+        };
+        listener.handle_command(command, Some(&reply));
+        self.accounts.add_command(command, reply.outcome);
+    }
+
     pub fn record_reply(
         &mut self,
         reply: &ReplyObservation,

@@ -133,6 +133,7 @@ impl Checker {
                 self.timelines[event.region.0 as usize].record_event(&event, generation, result)
             }
             Observation::Command(command) => self.commands.record_command(command),
+            Observation::Shed(command) => self.commands.record_shed_command(&command, listener),
             Observation::Reply(reply) => self
                 .commands
                 .record_reply(&reply, generation, result, listener),

@@ -25,7 +25,7 @@ pub enum Observation {
     Tick(Box<TickObservation>),
     /// An event that a host received.
     Region(RegionObservation),
-    /// A new command. It must be recorded before it is sent.
+    /// A new command. It must be recorded as it is submitted, and before any reply.
     Command(CommandObservation),
     /// A reply to a command, a retry or a duplicate.
     Reply(ReplyObservation),
@@ -82,6 +82,9 @@ pub enum Observation {
     },
     /// The latencies of host 0's idle disk and network.
     Hardware(HardwareLatencies),
+    /// A new command that its client refused to queue. It stands for a `Command` and a `Shed`
+    /// reply, at half of their cost.
+    Shed(CommandObservation),
 }
 
 /// The median and the p99 of the operations that a commit cannot avoid.
@@ -120,6 +123,10 @@ impl Observation {
             }
             Self::Region(RegionObservation { time_us, .. })
             | Self::Command(CommandObservation {
+                scheduled_us: time_us,
+                ..
+            })
+            | Self::Shed(CommandObservation {
                 scheduled_us: time_us,
                 ..
             })

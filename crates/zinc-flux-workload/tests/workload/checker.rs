@@ -504,5 +504,12 @@ fn detects_the_effect_of_a_shed_command() {
         };
         append_command(&mut run, account, action, outcomes);
         assert_violations(&run, expected_fields);
+        if let [.., Observation::Command(command), _] = run.observations[..]
+            && outcomes == [Shed]
+        {
+            run.observations.truncate(observations.len());
+            run.observations.push(Observation::Shed(command));
+            assert_violations(&run, expected_fields);
+        }
     }
 }
