@@ -19,6 +19,7 @@ import httpx
 from pydantic import BaseModel, ValidationError
 
 from ._interrupts import call_without_interrupts
+from ._world_pin import WorldPin
 from .errors import (
     ApiError,
     ClientClosedError,
@@ -138,6 +139,7 @@ class Settings:
         ca_certificate: str | None,
         retry_timeout_s: float,
         routes_to_leaders: bool,
+        world_id: str | None = None,
     ) -> None:
         if not urls:
             raise ValueError("urls is empty; expected at least one node")
@@ -147,6 +149,7 @@ class Settings:
             raise ValueError(f"retry_timeout_s is {retry_timeout_s!r}; expected a number")
         self.urls = [validate_url(url) for url in urls]
         self.headers = {"Authorization": f"Bearer {token.strip()}"}
+        self.world_pin = WorldPin(world_id)
         self.tls_context = ssl.create_default_context(cadata=ca_certificate)
         self.retry_timeout_s = retry_timeout_s
         self.routes_to_leaders = routes_to_leaders
@@ -164,7 +167,10 @@ class Transport:
         self._default_url = random.choice(settings.urls)
         self._leader_urls: dict[int | None, str] = {}
         self.http_client = httpx.Client(
-            headers=settings.headers, verify=settings.tls_context, trust_env=False
+            auth=settings.world_pin,
+            headers=settings.headers,
+            verify=settings.tls_context,
+            trust_env=False,
         )
 
     def fetch_model(self, model: type[Model], request: Request) -> Model:

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use zinc_flux::RegionId;
 use zinc_flux::audit::audit_cut;
 use zinc_flux::world::WorldTopology;
-use zinc_flux_api::{Problem, RestorePlan, WorldPlan};
+use zinc_flux_api::{RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
@@ -59,14 +59,13 @@ pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArgumen
         }
     }
     let client = create_client(&cluster_file, timeout)?;
-    let status = client.get_status().await.map_err(|error| {
-        let code = error.as_problem().map(|problem| problem.code.as_str());
-        let remedy = "restart the nodes with the `successor` setting that `salvage` printed";
-        match code == Some(Problem::WRONG_WORLD) {
-            true => anyhow::Error::from(error).context(remedy),
-            false => error.into(),
-        }
-    })?;
+    let status = client.get_status().await;
+    let status = match cluster_file.world_id {
+        Some(world_id) => status.with_context(|| {
+            format!("no node of world {world_id} answers; restart the nodes with the `successor` setting that `salvage` printed")
+        })?,
+        None => status?,
+    };
     if let Some(world) = status.world.filter(|world| world.is_running) {
         bail!(
             "the cluster already runs world \"{}\"; a new world needs nodes with a new world ID, from `zinc-flux configure` or `zinc-flux up --no-init --data-dir DIR`",

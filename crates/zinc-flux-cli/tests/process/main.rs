@@ -14,4 +14,5 @@ mod outdated_status;
 mod partitions;
 mod players;
 mod recovery;
+mod salvage;
 mod topology;
