@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use reqwest::{Method, StatusCode, Upgraded};
+use reqwest::{Method, Response, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
@@ -94,14 +94,13 @@ impl Connection {
     }
 
     /// Returns `None` if something between the client and the node does not support the upgrade.
-    async fn open_stream(&self) -> Result<Option<Upgraded>, ClientError> {
+    async fn open_stream(&self) -> Result<Option<Response>, ClientError> {
         let request =
             ApiRequest::new(Method::GET, COMMAND_STREAM_PATH).with_upgrade(binary::PROTOCOL);
         let response = (self.transport.send_unmonitored(&self.url, &request).await)
             .map_err(|error| create_transport_error(&self.url, &*error))?;
         match response.status() {
-            StatusCode::SWITCHING_PROTOCOLS => (response.upgrade().await.map(Some))
-                .map_err(|error| create_transport_error(&self.url, &error)),
+            StatusCode::SWITCHING_PROTOCOLS => Ok(Some(response)),
             status
                 if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
                     || matches!(status.as_u16(), 401 | 403 | 408 | 429) =>
@@ -122,13 +121,20 @@ impl Connection {
         self: &Arc<Self>,
         lines: UnboundedReceiver<Vec<Line>>,
     ) -> Result<Infallible, ClientError> {
-        let stream = self.open_stream().await?;
+        let response = self.open_stream().await?;
         self.send_event(ConnectionEvent::Alive);
-        let Some(stream) = stream else {
+        let Some(response) = response else {
             return Ok(self.post_batches(lines).await);
         };
+        let world_change = self.transport.world_pin.wait_for_change(response.headers());
+        let stream = (response.upgrade().await)
+            .map_err(|error| create_transport_error(&self.url, &error))?;
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
+            () = world_change => Err(ClientError::Transport {
+                url: self.url.to_string(),
+                cause: "the node belongs to a world other than the client's".to_owned(),
+            }),
             result = self.read_replies(reader) => result,
             result = self.write_lines(writer, lines) => {
                 result.map_err(|error| create_transport_error(&self.url, &error))

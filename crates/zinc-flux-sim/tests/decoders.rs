@@ -69,3 +69,8 @@ fn recovered_logs_are_contiguous() {
 fn accepted_stream_messages_round_trip() {
     check_target(fuzz::fuzz_stream);
 }
+
+#[test]
+fn reconciled_logs_give_valid_states() {
+    check_target(fuzz::fuzz_salvage);
+}

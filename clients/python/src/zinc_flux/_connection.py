@@ -19,6 +19,7 @@ from pydantic_core import to_json
 
 from ._encoding import MAX_COMMAND_BYTES, PING, LeaderHint, convert_to_json, take_replies
 from ._transport import ATTEMPT_ERRORS, build_error, parse_response
+from ._world_pin import check_stream_world
 from .models import BatchResponse, BatchSuccess, CommandResult, Problem
 
 # A connection with unanswered commands is pinged after this much silence, and later closed.
@@ -214,9 +215,7 @@ class Connection(Generic[Item]):
                 self._record_reply()
                 if response.status_code == httpx.codes.SWITCHING_PROTOCOLS:
                     async with asyncio.TaskGroup() as tasks:
-                        tasks.create_task(
-                            self._write_messages(table, response.extensions["network_stream"])
-                        )
+                        tasks.create_task(self._write_messages(table, response))
                         await self._read_replies(table, response.extensions["network_stream"])
             await self._post_batches(table)
         except* _CONNECTION_ERRORS as errors:
@@ -224,11 +223,11 @@ class Connection(Generic[Item]):
                 self._task, self.is_suspected = None, True
                 self._close(errors.exceptions[0])
 
-    async def _write_messages(
-        self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
-    ) -> None:
+    async def _write_messages(self, table: _CommandTable[Item], response: httpx.Response) -> None:
+        stream: httpcore.AsyncNetworkStream = response.extensions["network_stream"]
         while True:
             commands, has_ping = await table.take_unsent()
+            check_stream_world(self._http_client, response)
             messages = [command.message for command in commands.values()]
             await stream.write(b"".join(messages) + PING * has_ping)
 

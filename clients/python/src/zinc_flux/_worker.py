@@ -52,6 +52,7 @@ class Worker:
 
     def __init__(self, settings: Settings) -> None:
         self._http_client = httpx.AsyncClient(
+            auth=settings.world_pin,
             headers=settings.headers,
             verify=settings.tls_context,
             trust_env=False,

@@ -48,6 +48,7 @@ class _ClusterNode(BaseModel):
 class _ClusterFile(BaseModel, hide_input_in_errors=True):
     token: str
     ca_certificate: str | None = None
+    world_id: str | None = None
     nodes: list[_ClusterNode]
 
 
@@ -69,7 +70,8 @@ class Client:
     """A thread-safe client of one cluster. It retries on other nodes for `retry_timeout_s`.
 
     `ca_certificate` is PEM text. With `routes_to_leaders`, requests go to the URLs that region
-    leaders advertise; turn it off behind a tunnel or a load balancer.
+    leaders advertise; turn it off behind a tunnel or a load balancer. The client uses only the world
+    `world_id` and its successors; by default that is the world of the first node that answers.
     """
 
     def __init__(
@@ -80,9 +82,12 @@ class Client:
         ca_certificate: str | None = None,
         retry_timeout_s: float = _DEFAULT_RETRY_TIMEOUT_S,
         routes_to_leaders: bool = True,
+        world_id: str | None = None,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
-        self._settings = Settings(urls, token, ca_certificate, retry_timeout_s, routes_to_leaders)
+        self._settings = Settings(
+            urls, token, ca_certificate, retry_timeout_s, routes_to_leaders, world_id
+        )
         self._resources = {get_process_id(): ProcessResources(self._settings)}
         self._is_closed = False
 
@@ -94,7 +99,11 @@ class Client:
         file = _ClusterFile.model_validate_json(Path(path).read_text(encoding="utf-8-sig"))
         urls = [node.http_url for node in file.nodes]
         return cls(
-            urls, file.token, ca_certificate=file.ca_certificate, retry_timeout_s=retry_timeout_s
+            urls,
+            file.token,
+            ca_certificate=file.ca_certificate,
+            retry_timeout_s=retry_timeout_s,
+            world_id=file.world_id,
         )
 
     def close(self) -> None:

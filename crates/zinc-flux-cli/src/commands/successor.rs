@@ -41,7 +41,7 @@ pub fn check_succession(configs: &[NodeConfig], succession: &Succession) -> Resu
         ensure!(
             config.world_id == succession.first_world_id
                 && succession.iter_world_ids().any(|id| id == world_id),
-            "node {} belongs to world {world_id}, which the backup was not salvaged from",
+            "node {} belongs to world {world_id}, which the backup was not salvaged from; if that world was never created, delete its `successor` line",
             config.node_id
         );
     }

@@ -36,7 +36,9 @@ fn list_unread_nodes(report: &Value) -> Vec<u64> {
 
 /// Returns the ID of the successor.
 fn restore_on_nodes(cluster: &mut Cluster, nodes: &[usize]) -> Value {
-    cluster.workspace.run_command("node prepare-restore world.backup");
+    cluster
+        .workspace
+        .run_command("node prepare-restore world.backup");
     cluster.stop_nodes(nodes, Signal::TERM);
     cluster.restart_nodes(nodes);
     cluster.workspace.run_command("restore world.backup");
@@ -55,19 +57,33 @@ async fn clients_tokens_and_retries_continue_through_two_salvages_without_a_seed
     let (client, command) = (Client::new(config.clone()).unwrap(), build_command());
     let result = client.execute_command(&command).await.unwrap();
     let players = Players::start(&api);
-    let old_config_path = cluster.workspace.get_path("zinc-flux-data/config/node-0/node.toml");
+    let old_config_path = cluster
+        .workspace
+        .get_path("zinc-flux-data/config/node-0/node.toml");
     let old_config = fs::read(&old_config_path).unwrap();
     cluster.stop_nodes(&[0], Signal::KILL);
 
     let mut world_id = Value::Null;
     for _ in 0..2 {
-        let report = cluster.workspace.run_json_command("salvage --output world.backup");
-        assert_eq!((&report["may_lose_data"], &report["adjustments"]), (&json!(false), &json!([])));
+        let report = cluster
+            .workspace
+            .run_json_command("salvage --output world.backup");
+        assert_eq!(
+            (&report["may_lose_data"], &report["adjustments"]),
+            (&json!(false), &json!([]))
+        );
         assert_eq!(list_unread_nodes(&report), [0]);
         let status = cluster.workspace.try_command("status");
-        assert!(String::from_utf8_lossy(&status.stdout).contains("stays frozen"), "{status:?}");
-        cluster.workspace.assert_failure("salvage --abort", 1, "has written its output");
-        cluster.workspace.assert_failure("restore world.backup --timeout 1s", 3, "`successor`");
+        assert!(
+            String::from_utf8_lossy(&status.stdout).contains("stays frozen"),
+            "{status:?}"
+        );
+        cluster
+            .workspace
+            .assert_failure("salvage --abort", 1, "has written its output");
+        cluster
+            .workspace
+            .assert_failure("restore world.backup --timeout 1s", 3, "`successor`");
 
         world_id = restore_on_nodes(&mut cluster, &[1, 2, 3, 4]);
         assert_eq!(world_id, report["world_id"]);
@@ -81,7 +97,8 @@ async fn clients_tokens_and_retries_continue_through_two_salvages_without_a_seed
     fs::write(&old_config_path, old_config).unwrap();
     cluster.restart_nodes(&[0]);
     wait_until("the old node is frozen", || {
-        (api.try_request(0, "/readyz", None)).is_some_and(|(_, body)| body.to_string().contains("stays frozen"))
+        (api.try_request(0, "/readyz", None))
+            .is_some_and(|(_, body)| body.to_string().contains("stays frozen"))
     });
     let pinned_client = Client::new(ClientConfig {
         urls: vec![config.urls[0].clone()],
@@ -97,7 +114,10 @@ async fn clients_tokens_and_retries_continue_through_two_salvages_without_a_seed
 fn lost_quorum_needs_accepted_loss_and_up_restores_in_place() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let api = cluster.connect_api();
-    api.apply_command(FAST_REGION, json!([build_source(ACCOUNT, "ore", 5, "wage")]));
+    api.apply_command(
+        FAST_REGION,
+        json!([build_source(ACCOUNT, "ore", 5, "wage")]),
+    );
     // An export passes through every replica's log after the command.
     cluster.check_export();
     let survivor = api.find_leader(FAST_REGION);
@@ -107,13 +127,24 @@ fn lost_quorum_needs_accepted_loss_and_up_restores_in_place() {
     let workspace = &cluster.workspace;
     let preview = workspace.run_json_command("salvage --dry-run");
     assert_eq!(preview["may_lose_data"], true);
-    assert!(list_elements(&preview["risks"]).iter().any(|risk| risk["group"] == "directory"));
+    assert!(
+        list_elements(&preview["risks"])
+            .iter()
+            .any(|risk| risk["group"] == "directory")
+    );
     workspace.assert_failure("salvage --output world.backup", 1, "nothing was changed");
     assert!(!workspace.get_path("world.backup").exists());
-    assert!(workspace.run_command("salvage --abort").contains("No node is frozen"));
+    assert!(
+        workspace
+            .run_command("salvage --abort")
+            .contains("No node is frozen")
+    );
 
     let text = workspace.run_command("salvage --output world.backup --accept-data-loss");
-    assert!(text.contains("UNREAD NODE") && text.contains("successor = {"), "{text}");
+    assert!(
+        text.contains("UNREAD NODE") && text.contains("successor = {"),
+        "{text}"
+    );
     workspace.run_command("restore world.backup --dry-run");
     workspace.run_command("export world.jsonl --backup world.backup");
     for &node in &lost_nodes {
@@ -126,7 +157,12 @@ fn lost_quorum_needs_accepted_loss_and_up_restores_in_place() {
         cluster.check_export();
         assert_eq!(api.get_balance(FAST_REGION, ACCOUNT, "ore"), Some(5));
     }
-    assert!(cluster.get_data_directory(survivor).join("zinc-flux.identity").exists());
+    assert!(
+        cluster
+            .get_data_directory(survivor)
+            .join("zinc-flux.identity")
+            .exists()
+    );
 }
 
 #[test]
@@ -136,18 +172,28 @@ fn unusable_input_changes_nothing() {
     file["token"] = create_token(&cluster, "admin").into();
     let workspace = &cluster.workspace;
     fs::write(workspace.get_path("admin.json"), file.to_string()).unwrap();
-    workspace.assert_failure("salvage --output world.backup --cluster admin.json", 3, "bootstrap_token");
+    workspace.assert_failure(
+        "salvage --output world.backup --cluster admin.json",
+        3,
+        "bootstrap_token",
+    );
     workspace.assert_failure("salvage --output world.toml", 2, "is not a backup");
     workspace.assert_failure("salvage --output missing/world.backup", 2, "cannot write");
     workspace.run_command("backup ordinary.backup");
-    workspace.assert_failure("node prepare-restore ordinary.backup", 2, "not the output of a salvage");
+    workspace.assert_failure(
+        "node prepare-restore ordinary.backup",
+        2,
+        "not the output of a salvage",
+    );
     cluster.connect_api().wait_for_tick(FAST_REGION);
 
     workspace.run_command("salvage --output world.backup");
     let other = Cluster::start("world.toml --nodes 1");
     let path = workspace.get_path("world.backup");
     let arguments = format!("node prepare-restore {}", path.display());
-    other.workspace.assert_failure(&arguments, 2, "was not salvaged from");
+    other
+        .workspace
+        .assert_failure(&arguments, 2, "was not salvaged from");
     restore_on_nodes(&mut cluster, &[0]);
     cluster.check_export();
 }

@@ -38,4 +38,50 @@ impl WorldPin {
             });
         }
     }
+
+    /// Returns once the client is bound to a world other than that of the response with `headers`.
+    /// A stream that this response has opened must then close.
+    pub fn wait_for_change(&self, headers: &HeaderMap) -> impl Future<Output = ()> + use<> {
+        let mut receiver = self.0.subscribe();
+        let world_id = (headers.get(WORLD_HEADER).cloned()).or_else(|| self.get_value());
+        async move {
+            // The sender lives as long as the client.
+            _ = receiver.wait_for(|value| *value != world_id).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn build_headers(world_id: &'static str) -> HeaderMap {
+        HeaderMap::from_iter([(
+            WORLD_HEADER.parse().unwrap(),
+            HeaderValue::from_static(world_id),
+        )])
+    }
+
+    #[tokio::test]
+    async fn successor_ends_the_old_streams_and_a_late_response_changes_nothing() {
+        let (pin, [old, successor]) = (
+            WorldPin::new(None).unwrap(),
+            ["old", "new"].map(build_headers),
+        );
+        pin.record_response(&None, &old);
+        let mut old_stream = std::pin::pin!(pin.wait_for_change(&old));
+        assert!(
+            tokio::time::timeout(Duration::ZERO, &mut old_stream)
+                .await
+                .is_err()
+        );
+
+        pin.record_response(&pin.get_value(), &successor);
+        old_stream.await;
+        pin.record_response(&None, &old);
+        pin.record_response(&pin.get_value(), &HeaderMap::new());
+        assert_eq!(pin.get_value().unwrap(), "new");
+    }
 }

@@ -22,7 +22,7 @@ pub(super) struct FaultyLink {
     pub parcels: BTreeMap<usize, Parcel>,
 }
 
-/// Returns the other end of `link`, which belongs to `region`.
+/// Returns the other end of `link`, which belongs to `region`. The relation is symmetric.
 pub(super) fn find_other_end<'a>(
     states: &'a BTreeMap<RegionId, RegionState>,
     region: RegionId,
@@ -30,7 +30,8 @@ pub(super) fn find_other_end<'a>(
 ) -> Option<&'a Link> {
     let mut links = states.get(&link.peer)?.links.iter();
     links.find(|end| {
-        (end.peer, end.border_id) == (region, link.border_id) && end.peer_cells == link.local_cells
+        (end.peer, end.border_id) == (region, link.border_id)
+            && (&end.peer_cells, &end.local_cells) == (&link.local_cells, &link.peer_cells)
     })
 }
 

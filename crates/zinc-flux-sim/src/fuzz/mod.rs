@@ -4,6 +4,7 @@
 //! sample, so that a fuzzer reaches the inner fields without a stored corpus.
 
 mod packets;
+mod salvage;
 mod samples;
 mod stream;
 
@@ -13,6 +14,7 @@ use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLea
 use zinc_flux_storage::decode_batch_payload;
 
 pub use packets::{fuzz_message, fuzz_packet};
+pub use salvage::fuzz_salvage;
 use samples::{LEDGER_SAMPLES, LOG_SAMPLE};
 pub use stream::fuzz_stream;
 
