@@ -70,8 +70,8 @@ class Client:
     """A thread-safe client of one cluster. It retries on other nodes for `retry_timeout_s`.
 
     `ca_certificate` is PEM text. With `routes_to_leaders`, requests go to the URLs that region
-    leaders advertise; turn it off behind a tunnel or a load balancer. The client uses only the world
-    `world_id` and its successors; by default that is the world of the first node that answers.
+    leaders advertise; turn it off behind a tunnel or a load balancer. The client uses only the
+    world `world_id` and its successors; the default is the world of the first node that answers.
     """
 
     def __init__(
