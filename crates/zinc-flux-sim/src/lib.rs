@@ -16,9 +16,11 @@ mod scenario;
 mod simulation;
 mod tasks;
 mod zone_checker;
+mod zone_loss;
 
 pub use cell_checker::{CellCheckCounts, CellChecker};
 pub use coverage::{Coverage, FaultPath};
 pub use options::SimulationOptions;
 pub use scenario::{Outcome, Scenario, simulate_workload};
 pub use tasks::{Action, Flood};
+pub use zone_loss::{ZoneLoss, ZoneLossMeasurement, ZoneLossSchedule};

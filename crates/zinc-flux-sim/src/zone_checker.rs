@@ -12,6 +12,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use crate::node::{Environment, Node};
 
+const REPLICA_COUNT: usize = 3;
 /// Bounds the time from the end of a fault to the last change that the directory planned for it.
 const FAULT_MEMORY: Duration = Duration::from_secs(60);
 
@@ -117,7 +118,9 @@ impl ZoneChecker {
                 && (self.inactive_nodes.get(node)).is_none_or(|record| !record.is_excused(time))
         });
         let working_count = count_zones(environment, working_nodes.map(|(&node, _)| node));
-        (zone_count < working_count).then(|| format!(
+        // A set that is still growing may lack the voter in another zone.
+        let missing_count = REPLICA_COUNT.saturating_sub(set.len());
+        (zone_count + missing_count < working_count.min(REPLICA_COUNT)).then(|| format!(
             "group {group} at {time:?}: voters {set:?} span {zone_count} zones, although {working_count} work"
         ))
     }

@@ -203,11 +203,16 @@ impl Control {
 
 /// Whether no leader confirms that `node` is still a healthy voter of `group`, or has been replaced.
 fn may_lack_replacement(observations: &Observations, group: GroupId, node: NodeId) -> bool {
-    let report = (observations.get_leader(group)).and(observations.get_group_report(group));
-    report.is_none_or(|report| {
-        report.unhealthy_nodes.contains(&node)
-            || (report.is_reconfiguring && !report.voter_nodes.contains(&node))
-    })
+    let leader = observations.get_leader(group);
+    let is_promoting = (leader.and_then(|leader| observations.get_live_report(leader)))
+        .is_some_and(|report| report.promoting_groups.contains(&group));
+    leader
+        .and(observations.get_group_report(group))
+        .is_none_or(|report| {
+            is_promoting
+                || report.unhealthy_nodes.contains(&node)
+                || (report.is_reconfiguring && !report.voter_nodes.contains(&node))
+        })
 }
 
 fn describe_lagging_groups(mut groups: impl Iterator<Item = GroupId>) -> Vec<String> {

@@ -11,9 +11,9 @@ use zinc_flux_workload::StopMode;
 
 use super::accounts::run_contests;
 use super::keys::{check_keys, send_large_reads};
-use crate::FaultPath;
 use crate::node::{Node, PhysicsFault};
 use crate::simulation::Simulation;
+use crate::{FaultPath, ZoneLoss};
 
 /// Something that an operator or a host does during a scenario.
 #[derive(Clone, Debug)]
@@ -44,6 +44,8 @@ pub enum Action {
     CheckKeys(RegionId, Duration),
     /// Until the load ends, creates accounts in several regions at once, carries them and looks them up.
     ContestAccounts,
+    /// Moves a region, stops a zone, and waits until the cluster has healed.
+    LoseZone(ZoneLoss),
 }
 
 impl Action {
@@ -83,6 +85,7 @@ impl Action {
             }
             Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
             Self::ContestAccounts => simulation.spawn_task(run_contests(simulation.clone())),
+            Self::LoseZone(ref loss) => loss.perform(simulation).await,
             Self::JoinNode(node) => simulation
                 .get_cluster()
                 .update_node(node.0 as usize, Node::start_process),
