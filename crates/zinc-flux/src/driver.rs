@@ -10,13 +10,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::control::salvage::Freeze;
+use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_cluster::{
-    FatalError, NodeCore, Now, RequestError, RequestId, RequestResult, SnapshotJob,
+    FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult, SnapshotJob,
 };
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
@@ -24,6 +25,7 @@ use crate::Clock;
 use crate::event_queue::EventQueue;
 use crate::node_lock::{NodeGuard, NodeLock};
 use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
+use crate::submission_queue::SubmissionQueue;
 use crate::transport::{Transport, TransportEvent};
 
 type Responses = Vec<(ResponseCallback, RequestResult)>;
@@ -38,6 +40,9 @@ thread_local! {
 
 /// A longer chain of callbacks continues on a thread of its own.
 const MAX_CHAIN_LENGTH: usize = 1024;
+
+/// An older `Publication` may have missed a timeout.
+const MAX_PUBLICATION_AGE: Duration = Duration::from_millis(5);
 
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
@@ -107,9 +112,31 @@ pub struct IoMetrics {
     pub dropped_event_count: u64,
 }
 
+/// What a node knew when it last ran. Threads read it instead of waiting for a busy node's lock.
+#[derive(Clone)]
+pub(crate) struct Publication {
+    time: Duration,
+    pub view: Arc<ClusterView>,
+    pub access_status: AccessStatus,
+    pub has_command_backlog: bool,
+}
+
+impl Publication {
+    fn new(core: &NodeCore, time: Duration) -> Self {
+        Self {
+            time,
+            view: core.get_cluster_view().clone(),
+            access_status: core.get_access_status(time),
+            has_command_backlog: core.has_command_backlog(),
+        }
+    }
+}
+
 pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
     pub request_source: OnceLock<Weak<dyn RequestSource>>,
+    pub submissions: SubmissionQueue,
+    publication: Mutex<Option<Publication>>,
     poller: Poller,
     /// The I/O threads acquire it in order. It notifies of a stop, a lifecycle event, or any event while
     /// `event_waiter_count` is positive.
@@ -159,6 +186,8 @@ impl Driver {
         Self {
             clock,
             request_source: OnceLock::new(),
+            submissions: SubmissionQueue::default(),
+            publication: Mutex::default(),
             poller,
             state: NodeLock::new(state),
         }
@@ -166,6 +195,25 @@ impl Driver {
 
     pub fn get_request_source(&self) -> Option<Arc<dyn RequestSource>> {
         self.request_source.get()?.upgrade()
+    }
+
+    /// Returns the latest publication, if it is recent.
+    pub fn get_publication(&self) -> Option<Publication> {
+        let publication = (self
+            .publication
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner))
+        .clone()?;
+        (self.clock.get_time().monotonic < publication.time + MAX_PUBLICATION_AGE)
+            .then_some(publication)
+    }
+
+    /// Returns the current view and access status. It takes the lock only if the node is idle.
+    pub fn get_access(&self) -> Publication {
+        self.get_publication().unwrap_or_else(|| {
+            let state = self.lock_state();
+            Publication::new(&state.core, self.clock.get_time().monotonic)
+        })
     }
 
     /// Runs each callback. A callback's panic is the host's defect and does not stop the node.
@@ -284,7 +332,19 @@ impl Driver {
             transport.set_frame_poll_interval(state.core.get_frame_poll_interval());
             transport.poll_connections(now.monotonic)?;
         }
+        if let Some((submission, has_more)) = self.submissions.pop_submission() {
+            if has_more {
+                self.poller.wake()?;
+            }
+            let requests = submission(&state.core);
+            state.submit_requests(now, requests);
+        }
         state.exchange_packets(now);
+        *self
+            .publication
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) =
+            Some(Publication::new(&state.core, now.monotonic));
         if state.pending_batch.is_none() {
             state.pending_batch = state.core.take_write_batch(now);
         }
@@ -337,7 +397,14 @@ impl Driver {
         let result = catch_unwind(AssertUnwindSafe(|| self.run_io_loop(role)));
         let mut state = self.lock_state();
         self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
-        let callbacks = std::mem::take(&mut state.callbacks);
+        let mut callbacks = Vec::from_iter(std::mem::take(&mut state.callbacks).into_values());
+        for submission in self.submissions.close_queue() {
+            callbacks.extend(
+                submission(&state.core)
+                    .into_iter()
+                    .map(|(_, callback)| callback),
+            );
+        }
         drop(state);
         if let Err(error) = self.poller.enable_standby() {
             tracing::error!(%error, "cannot enable the standby I/O thread");
@@ -345,7 +412,7 @@ impl Driver {
         self.wake_io_thread();
         self.run_callbacks(
             callbacks
-                .into_values()
+                .into_iter()
                 .map(|callback| (callback, Err(RequestError::Timeout)))
                 .collect(),
         );
@@ -460,6 +527,17 @@ fn write_batch(
 }
 
 impl DriverState {
+    pub fn submit_requests(
+        &mut self,
+        now: Now,
+        requests: impl IntoIterator<Item = (Request, ResponseCallback)>,
+    ) {
+        for (request, callback) in requests {
+            let request_id = self.core.submit_request(now, request);
+            self.callbacks.insert(request_id, callback);
+        }
+    }
+
     pub fn get_metrics(&self) -> IoMetrics {
         let IoMetrics {
             disk_byte_count,

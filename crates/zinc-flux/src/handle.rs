@@ -15,6 +15,7 @@ use zinc_flux_ledger::{AccountId, ClaimStatus, CommandKey, RegionId};
 
 use crate::certificates::Credentials;
 use crate::driver::{Driver, DriverState, ResponseCallback};
+use crate::submission_queue::Submission;
 use crate::{Batch, CertificateError, IoMetrics, NodeConfig, NodeFailure, Tick};
 
 /// When the node acts on an input from the host.
@@ -67,15 +68,8 @@ impl NodeHandle {
         flush_mode: FlushMode,
         input: impl FnOnce(&mut DriverState, Now) -> T,
     ) -> Option<T> {
-        self.apply_input_with_mode(|state, now| (input(state, now), flush_mode))
-    }
-
-    fn apply_input_with_mode<T>(
-        &self,
-        input: impl FnOnce(&mut DriverState, Now) -> (T, FlushMode),
-    ) -> Option<T> {
         let (mut state, now) = self.get_driver().lock_running_state()?;
-        let (output, flush_mode) = input(&mut state, now);
+        let output = input(&mut state, now);
         match flush_mode {
             FlushMode::Immediate => self.get_driver().process_host_input(state, now),
             FlushMode::Delegated => self.get_driver().delegate_host_input(state),
@@ -186,32 +180,37 @@ impl NodeHandle {
         flush_mode: FlushMode,
         requests: impl IntoIterator<Item = (Request, ResponseCallback)>,
     ) {
-        self.build_and_enqueue_requests(|_| (requests, flush_mode));
+        self.build_and_enqueue_requests(flush_mode, |_| requests);
     }
 
     /// Submits the requests that `build` returns, in the same hold of the lock.
     pub(crate) fn build_and_enqueue_requests<Requests>(
         &self,
-        build: impl FnOnce(&NodeCore) -> (Requests, FlushMode),
+        flush_mode: FlushMode,
+        build: impl FnOnce(&NodeCore) -> Requests,
     ) where
         Requests: IntoIterator<Item = (Request, ResponseCallback)>,
     {
         let mut build = Some(build);
-        self.apply_input_with_mode(|state, now| {
-            let (requests, flush_mode) = build.take().expect("an input runs once")(&state.core);
-            for (request, callback) in requests {
-                let request_id = state.core.submit_request(now, request);
-                state.callbacks.insert(request_id, callback);
-            }
+        self.apply_input(flush_mode, |state, now| {
+            let requests = build.take().expect("an input runs once")(&state.core);
+            state.submit_requests(now, requests);
             if flush_mode == FlushMode::Deferred {
                 state.core.dispatch_commands();
             }
-            ((), flush_mode)
         });
         if let Some(build) = build {
-            let requests = self.inspect_core(build).0.into_iter();
+            let requests = self.inspect_core(build).into_iter();
             let responses = requests.map(|(_, callback)| (callback, Err(RequestError::Timeout)));
             self.get_driver().run_callbacks(responses.collect());
+        }
+    }
+
+    /// Leaves `submission` to an I/O thread. It waits for the lock only if earlier ones still do.
+    pub(crate) fn delegate_submission(&self, submission: Submission) {
+        match self.get_driver().submissions.push_submission(submission) {
+            Ok(()) => self.get_driver().wake_io_thread(),
+            Err(submission) => self.build_and_enqueue_requests(FlushMode::Delegated, submission),
         }
     }
 

@@ -25,6 +25,7 @@ mod node_lock;
 mod poller;
 mod quantizer;
 mod scheduler;
+mod submission_queue;
 mod successor;
 mod tick;
 mod token_hash;

@@ -37,7 +37,7 @@ pub struct AdmissionConfig {
 impl Default for AdmissionConfig {
     fn default() -> Self {
         Self {
-            slice_cost: 256 << 10,
+            slice_cost: 128 << 10,
             min_slice_interval: Duration::from_micros(50),
             min_credit: 8 << 20,
             max_total_cost: 64 << 20,

@@ -46,6 +46,8 @@ pub(crate) struct SliceScheduler {
     min_interval: Duration,
     /// It is negative after a step that was larger than the rest.
     budget: isize,
+    /// The work on inputs since the previous call, which shares its hold of the node's lock with the next.
+    input_cost: usize,
     /// Whether the current call serves the waiting regions, and whether one has executed in it.
     is_slice_open: bool,
     has_executed: bool,
@@ -61,6 +63,7 @@ impl SliceScheduler {
             slice_cost: config.slice_cost as isize,
             min_interval: config.min_slice_interval,
             budget: 0,
+            input_cost: 0,
             is_slice_open: false,
             has_executed: false,
             slice_time: Duration::ZERO,
@@ -72,7 +75,9 @@ impl SliceScheduler {
 
     /// Renews the budget for a call of `process`, which is a slice if one is due.
     pub fn begin_call(&mut self, now: Duration) {
-        (self.budget, self.has_executed) = (self.slice_cost, false);
+        let budget = self.slice_cost - std::mem::take(&mut self.input_cost) as isize;
+        self.budget = budget.max(self.slice_cost / EXECUTION_SHARE_DIVISOR);
+        self.has_executed = false;
         self.is_slice_open = self.get_next_timeout().is_some_and(|time| time <= now);
         if self.is_slice_open || !self.has_backlog() {
             self.slice_time = now;
@@ -105,6 +110,10 @@ impl SliceScheduler {
 
     pub fn charge_cost(&mut self, cost: usize) {
         self.budget -= cost as isize;
+    }
+
+    pub fn charge_input(&mut self, cost: usize) {
+        self.input_cost += cost;
     }
 
     /// Returns whether `region` may execute another request now.

@@ -8,7 +8,7 @@ use super::NodeCore;
 use crate::config::Now;
 
 /// One call applies no further backlog after this long, so that new input waits briefly.
-const IDLE_SLICE_DURATION: Duration = Duration::from_millis(1);
+const IDLE_SLICE_DURATION: Duration = Duration::from_micros(500);
 
 impl NodeCore {
     /// Uses an idle period. A driver may call it when the outputs are sent and no write is in
@@ -17,7 +17,7 @@ impl NodeCore {
         if self.fatal_error.is_some()
             || !self.is_between_frames()
             || self.context.slices.has_backlog()
-            || self.context.slices.get_budget() == 0
+            || self.context.slices.get_budget() < self.context.config.admission.slice_cost / 2
             || self.regions.is_tick_in_progress()
         {
             return false;

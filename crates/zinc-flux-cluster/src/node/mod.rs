@@ -116,6 +116,7 @@ impl NodeCore {
         context
             .replication
             .handle_peer_activity(now.monotonic, from);
+        context.slices.charge_input(packet.len());
         context.replication.prefetch_receivers(&packet);
         self.regions
             .prefetch_frame_receivers(context, list_frames(&packet));

@@ -21,8 +21,8 @@ use crate::error::FatalError;
 const BACKLOG_DELAY_MS: Range<u64> = 2000..6000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
-/// One step applies no further record after this many bytes, about a millisecond of commands.
-pub(super) const STEP_BYTES: usize = 128 << 10;
+/// One step applies no further record after this many bytes, about half a millisecond of commands.
+pub(super) const STEP_BYTES: usize = 64 << 10;
 /// A record of this size holds a field checkpoint or large values, which cost little per byte.
 const LARGE_RECORD_BYTES: usize = 256 << 10;
 /// A backlog with this many bytes in other records waits for no idle period, which a busy region never leaves.

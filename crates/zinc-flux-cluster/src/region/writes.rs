@@ -29,12 +29,12 @@ use crate::message::{
 use crate::request::ReplyTo;
 
 /// Writes stay in the open record while this many records, or this many bytes, are uncommitted. A full
-/// record may be proposed behind twice as many.
+/// record may be proposed behind three times as many.
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 /// No further write joins an open record of this size, so that replicas apply it in one short step. It
 /// is worth a sync of its own, and waits for no tick.
-pub(super) const FULL_RECORD_BYTES: usize = 96 << 10;
+pub(super) const FULL_RECORD_BYTES: usize = 48 << 10;
 /// A write waits for the next tick only if that is expected within this time.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// How long a write keeps waiting for a tick that is late.
@@ -162,7 +162,7 @@ pub(super) fn is_pipeline_full(commit_queue: &CommitQueue, record_bytes: usize) 
     let factor = if record_bytes < FULL_RECORD_BYTES {
         1
     } else {
-        2
+        3
     };
     commit_queue.count_records() >= factor * MAX_PIPELINED_RECORD_COUNT
         || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES

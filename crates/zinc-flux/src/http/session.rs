@@ -19,6 +19,7 @@ use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
 use super::token_refresh::TokenRefresher;
 use super::world_header::WorldHeader;
+use crate::driver::Publication;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
@@ -127,10 +128,11 @@ impl Session {
 
     /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.
     fn authenticate_token(server: Arc<ServerState>, token_hash: [u8; 32]) -> ApiResult<Self> {
-        let now = server.node.get_time().monotonic;
-        let (view, access_status) = server
-            .node
-            .inspect_core(|core| (core.get_cluster_view().clone(), core.get_access_status(now)));
+        let Publication {
+            view,
+            access_status,
+            ..
+        } = server.node.get_driver().get_access();
         if access_status == AccessStatus::Removed {
             return Err(create_removal_error());
         }

@@ -41,9 +41,8 @@ use crate::poller::SocketEvent;
 use crate::{IoMetrics, PacketFilter};
 
 const LISTENER_TOKEN: Token = Token(0);
-const READ_BUFFER_BYTES: usize = 256 << 10;
-/// The reads per socket event, after which other sockets and the host get the node's lock.
-const MAX_READ_COUNT: usize = 1;
+/// One read per socket event, after which other sockets and the host get the node's lock.
+const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// What the transport reports to the node.
 #[derive(Debug, PartialEq, Eq)]
@@ -305,11 +304,9 @@ impl Transport {
         now: Duration,
         event: SocketEvent,
     ) -> Result<(), ConnectionError> {
-        for _ in 0..MAX_READ_COUNT {
-            let byte_count = self.read_messages(now, event.token)?;
-            if byte_count == 0 || (byte_count < READ_BUFFER_BYTES && !event.requires_drain) {
-                return Ok(());
-            }
+        let byte_count = self.read_messages(now, event.token)?;
+        if byte_count == 0 || (byte_count < READ_BUFFER_BYTES && !event.requires_drain) {
+            return Ok(());
         }
         // Registering again queues another event for the unread bytes.
         let connection = self

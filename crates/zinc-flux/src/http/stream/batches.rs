@@ -11,7 +11,7 @@ use super::replies::ReplyAddress;
 use crate::NodeHandle;
 
 /// A batch is closed at this cost, because a leader executes it in one step.
-const FULL_BATCH_COST: usize = 128 << 10;
+const FULL_BATCH_COST: usize = 64 << 10;
 
 /// Commands of one caller for one region, each with its address.
 #[derive(Default)]
@@ -64,7 +64,6 @@ struct Flow {
 pub(super) struct CallerBatches {
     full_batches: Vec<CommandBatch>,
     flows: BTreeMap<u32, Flow>,
-    cost: usize,
 }
 
 impl CallerBatches {
@@ -90,7 +89,6 @@ impl CallerBatches {
             self.flows.entry(region).or_default(),
             estimate_command_cost(&command),
         );
-        self.cost += cost;
         flow.total_cost += cost;
         flow.batch_cost += cost;
         flow.get_count += address.size.get_count;
@@ -114,10 +112,6 @@ impl BatchBuilder {
             self.0.insert(caller.to_owned(), CallerBatches::default());
         }
         self.0.get_mut(caller).expect("the caller was inserted")
-    }
-
-    pub fn sum_costs(&self) -> usize {
-        self.0.values().map(|batches| batches.cost).sum()
     }
 
     pub fn into_batches(self) -> Vec<CommandBatch> {

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply, binary};
-use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_ledger::Command;
 
 use super::StreamEncoding;
@@ -24,14 +23,6 @@ use crate::http::endpoints::commands::{decode_command, execute_in_region};
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
 
-/// A check of the token needs the node's lock. A stream that delivers this much at once, or
-/// all that it may, is checked only at an interval, so that it is parsed while other threads hold the lock.
-const BUSY_READ_BYTES: usize = 16 << 10;
-const BUSY_TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-
-/// What decides whether tokens are valid. The first stream of a round that needs it reads it for all.
-pub(super) type AccessCache = Option<(Arc<ClusterView>, AccessStatus)>;
-
 pub(super) struct Input {
     pub output: SharedOutput,
     /// Whether the socket may hold bytes, for which no further event will arrive.
@@ -40,11 +31,9 @@ pub(super) struct Input {
     pub requires_drain: bool,
     /// Whether the stream is in the reader's queue.
     pub is_queued: bool,
-    is_busy: bool,
     has_ended: bool,
     session: Session,
     encoding: StreamEncoding,
-    token_check_time: Option<Instant>,
     next_index: u64,
     /// Messages that are not decoded yet, and the start of an incomplete one.
     bytes: Vec<u8>,
@@ -62,10 +51,8 @@ impl Input {
             is_readable: true,
             requires_drain: true,
             is_queued: false,
-            is_busy: false,
             has_ended: false,
             session,
-            token_check_time: None,
             next_index: 0,
             has_messages: encoding.has_message(&bytes, 0),
             bytes,
@@ -114,20 +101,14 @@ impl Input {
                 0
             }
         };
-        self.is_busy = byte_count >= BUSY_READ_BYTES.min(buffer.len());
         self.has_messages = self.encoding.has_message(&self.bytes, start);
         Some(byte_count)
     }
 
-    /// Appends the commands that were read to `batches`. `access` must be no older than the read.
-    pub fn decode_input(
-        &mut self,
-        replies: &Arc<ReplyQueue>,
-        batches: &mut BatchBuilder,
-        access: &mut AccessCache,
-    ) {
+    /// Appends the commands that were read to `batches`.
+    pub fn decode_input(&mut self, replies: &Arc<ReplyQueue>, batches: &mut BatchBuilder) {
         if self.has_messages {
-            let access = self.check_access(access);
+            let access = self.check_access();
             self.decode_messages(access, replies, batches);
         }
         if self.reserve_buffer().is_err() {
@@ -155,25 +136,8 @@ impl Input {
         Ok(())
     }
 
-    fn check_access(&mut self, access: &mut AccessCache) -> ApiResult<()> {
-        let is_recent = |time: Instant| time.elapsed() < BUSY_TOKEN_CHECK_INTERVAL;
-        if !self.is_busy || !self.token_check_time.is_some_and(is_recent) {
-            let node = &self.session.server.node;
-            let (view, status) = access.get_or_insert_with(|| {
-                let now = node.get_time().monotonic;
-                node.inspect_core(|core| {
-                    (core.get_cluster_view().clone(), core.get_access_status(now))
-                })
-            });
-            let is_unchanged = self.token_check_time.take().is_some()
-                && *status == AccessStatus::Confirmed
-                && Arc::ptr_eq(view, &self.session.view)
-                && self.session.require_confirmed_token().is_ok();
-            if !is_unchanged {
-                self.session.renew_authentication()?;
-            }
-            self.token_check_time = Some(Instant::now());
-        }
+    fn check_access(&mut self) -> ApiResult<()> {
+        self.session.renew_authentication()?;
         self.session.require_scope(Scope::Command)?;
         self.session.require_confirmed_token()?;
         self.session.check_rate()

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use mio::Token;
 
 /// One round reads about this much in total.
-pub(super) const ROUND_BYTES: usize = 128 << 10;
+pub(super) const ROUND_BYTES: usize = 64 << 10;
 /// A smaller read is not worth its system call.
-const MIN_READ_BYTES: usize = 8 << 10;
+const MIN_READ_BYTES: usize = 16 << 10;
 
 /// The streams with input that no further event announces, by caller.
 #[derive(Default)]
@@ -55,7 +55,7 @@ mod tests {
         let get_caller = |token: Token| if token.0 == 0 { "single" } else { "many" };
         (0..=100).for_each(|index| queue.push_stream(get_caller(Token(index)), Token(index)));
         let mut byte_counts = [0; 101];
-        for _ in 0..25 {
+        for _ in 0..100 {
             let mut tokens = Vec::new();
             assert!(queue.read_round(|token, max_bytes| {
                 tokens.push(token);
@@ -64,7 +64,7 @@ mod tests {
             }));
             (tokens.into_iter()).for_each(|token| queue.push_stream(get_caller(token), token));
         }
-        assert_eq!(byte_counts[0], 25 * ROUND_BYTES / 2);
+        assert_eq!(byte_counts[0], 100 * ROUND_BYTES / 2);
         assert_eq!(byte_counts[1..], [byte_counts[0] / 100; 100]);
     }
 }

@@ -8,7 +8,9 @@ use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use zinc_flux_api::{LeaderHint, StreamReply};
 use zinc_flux_cluster::control::ClusterView;
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestResult, Response};
+use zinc_flux_cluster::{
+    GroupId, NodeCore, RegionRequest, RegionResponse, Request, RequestResult, Response,
+};
 use zinc_flux_ledger::RegionId;
 
 use super::batches::{BatchBuilder, CommandBatch};
@@ -23,10 +25,6 @@ use crate::http::registry::Registry;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
-/// A submission waits for the node's lock. Under a backlog, rounds share one until their commands have
-/// this cost, or this time has passed, so that refusals are not slowed down by that wait.
-const MIN_SUBMISSION_COST: usize = 512 << 10;
-const MAX_SUBMISSION_DELAY: Duration = Duration::from_millis(1);
 const MAX_EVENT_COUNT: usize = 1024;
 /// Streams are checked for their timeout this often per `io_timeout_ms`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
@@ -88,15 +86,7 @@ impl Reader {
     /// Waits for input for at most `timeout`, and submits its commands. Returns whether there were any.
     pub fn read_streams(&mut self, timeout: Option<Duration>, flush_mode: FlushMode) -> bool {
         let mut batches = BatchBuilder::default();
-        self.read_time = self.read_round(timeout, &mut batches);
-        while self.has_backlog
-            && flush_mode != FlushMode::Deferred
-            && batches.sum_costs() < MIN_SUBMISSION_COST
-            && self.read_time.elapsed() < MAX_SUBMISSION_DELAY
-        {
-            self.replies.flush_streams();
-            self.read_round(Some(Duration::ZERO), &mut batches);
-        }
+        self.read_round(timeout, &mut batches);
         let batches = batches.into_batches();
         let has_commands = !batches.is_empty();
         if has_commands {
@@ -112,12 +102,13 @@ impl Reader {
         has_commands
     }
 
-    /// Waits for input for at most `timeout`, and decodes one round of it. Returns when the wait ended.
-    fn read_round(&mut self, timeout: Option<Duration>, batches: &mut BatchBuilder) -> Instant {
+    /// Waits for input for at most `timeout`, and decodes one round of it.
+    fn read_round(&mut self, timeout: Option<Duration>, batches: &mut BatchBuilder) {
         if let Err(error) = self.poll_events(timeout) {
             tracing::error!(%error, "cannot poll the command streams");
         }
-        let (start_time, mut visits) = (Instant::now(), Vec::new());
+        self.read_time = Instant::now();
+        let mut visits = Vec::new();
         self.has_backlog = self.queue.read_round(|token, max_bytes| {
             let Some(input) = self.streams.get_mut(&token) else {
                 return 0;
@@ -130,14 +121,13 @@ impl Reader {
             byte_count.unwrap_or(0)
         });
         self.has_backlog |= self.events.iter().count() == MAX_EVENT_COUNT;
-        let mut access = None;
         for (token, is_read) in visits {
             let input = self
                 .streams
                 .get_mut(&token)
                 .expect("a visited stream exists");
             if is_read {
-                input.decode_input(&self.replies, batches, &mut access);
+                input.decode_input(&self.replies, batches);
             }
             input.is_queued = input.has_pending_input();
             if input.is_finished() {
@@ -147,7 +137,6 @@ impl Reader {
                 self.queue.push_stream(input.get_caller(), token);
             }
         }
-        start_time
     }
 
     /// Closes every stream if two consecutive checks find the node isolated. Behind a load balancer,
@@ -222,59 +211,71 @@ impl Reader {
         });
     }
 
-    fn submit_batches(&mut self, mut batches: Vec<CommandBatch>, flush_mode: FlushMode) {
-        let replies = self.replies.clone();
-        let node = &replies.server.node;
-        node.build_and_enqueue_requests(|core| {
-            let mut slow_batches = Vec::new();
-            for batch in &mut batches {
-                self.command_count += batch.commands.len();
-                let leader = core.get_leader_hint(GroupId(batch.region));
-                batch.is_forwarded = leader != Some(node.get_config().node_id);
-                let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
-                slow_batches.extend(batch.split_off_commands(&indexes));
-            }
+    fn submit_batches(&mut self, batches: Vec<CommandBatch>, flush_mode: FlushMode) {
+        self.command_count += batches
+            .iter()
+            .map(|batch| batch.commands.len())
+            .sum::<usize>();
+        let (node, replies) = (&self.replies.server.node, self.replies.clone());
+        let is_busy = || {
+            self.has_backlog
+                || (node.get_driver().get_publication())
+                    .is_some_and(|publication| publication.has_command_backlog)
+        };
+        if flush_mode == FlushMode::Immediate && is_busy() {
+            // This thread decodes or refuses the next commands while an I/O thread executes these.
+            return node.delegate_submission(Box::new(move |core| {
+                create_requests(&replies, core, batches)
+            }));
+        }
+        node.build_and_enqueue_requests(flush_mode, |core| {
             self.is_batching = core.is_batching_commands();
-            let batches = batches.into_iter().chain(slow_batches);
-            let requests =
-                batches.map(|batch| self.create_request(batch, core.get_cluster_view().clone()));
-            // This thread decodes the next commands while an I/O thread executes these.
-            let is_busy = self.has_backlog || core.has_command_backlog();
-            let flush_mode = match flush_mode {
-                FlushMode::Immediate if is_busy => FlushMode::Delegated,
-                _ => flush_mode,
-            };
-            (Vec::from_iter(requests), flush_mode)
+            create_requests(&replies, core, batches)
         });
     }
+}
 
-    fn create_request(
-        &self,
-        batch: CommandBatch,
-        view: Arc<ClusterView>,
-    ) -> (Request, ResponseCallback) {
-        let (replies, addresses) = (self.replies.clone(), batch.addresses);
-        let request = RegionRequest::ExecuteCommands(batch.commands);
-        let callback = move |result: RequestResult| {
-            let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
-                leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| {
-                    LeaderHint {
-                        region: batch.region,
-                        url: url.into(),
-                    }
-                }),
-                ..StreamReply::default()
-            });
-            let encode_results = || -> ApiResult<_> {
-                expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
-                Ok((results.into_iter())
-                    .map(|result| encode_reply(Registry(view.get_quantities()), result?)))
-            };
-            replies.send_results(&addresses, hint.as_ref(), encode_results());
-        };
-        (
-            Request::Region(RegionId(batch.region), request),
-            Box::new(callback),
-        )
+fn create_requests(
+    replies: &Arc<ReplyQueue>,
+    core: &NodeCore,
+    mut batches: Vec<CommandBatch>,
+) -> Vec<(Request, ResponseCallback)> {
+    let mut slow_batches = Vec::new();
+    for batch in &mut batches {
+        let leader = core.get_leader_hint(GroupId(batch.region));
+        batch.is_forwarded = leader != Some(replies.server.node.get_config().node_id);
+        let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
+        slow_batches.extend(batch.split_off_commands(&indexes));
     }
+    (batches.into_iter().chain(slow_batches))
+        .map(|batch| create_request(replies.clone(), batch, core.get_cluster_view().clone()))
+        .collect()
+}
+
+fn create_request(
+    replies: Arc<ReplyQueue>,
+    batch: CommandBatch,
+    view: Arc<ClusterView>,
+) -> (Request, ResponseCallback) {
+    let addresses = batch.addresses;
+    let request = RegionRequest::ExecuteCommands(batch.commands);
+    let callback = move |result: RequestResult| {
+        let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
+            leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| LeaderHint {
+                region: batch.region,
+                url: url.into(),
+            }),
+            ..StreamReply::default()
+        });
+        let encode_results = || -> ApiResult<_> {
+            expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
+            Ok((results.into_iter())
+                .map(|result| encode_reply(Registry(view.get_quantities()), result?)))
+        };
+        replies.send_results(&addresses, hint.as_ref(), encode_results());
+    };
+    (
+        Request::Region(RegionId(batch.region), request),
+        Box::new(callback),
+    )
 }
