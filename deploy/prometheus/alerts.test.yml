@@ -105,6 +105,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zinc_flux_cluster_crash_looping_nodes{job="zinc-flux", instance="a"}', values: 0 1 1 0x6 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxNodeCrashLoop, eval_time: 2m }
+      - { alertname: ZincFluxNodeCrashLoop, eval_time: 11m }
+      - alertname: ZincFluxNodeCrashLoop
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux }
+            exp_annotations: { summary: "1 nodes keep crashing" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_cluster_zone_exposed_groups{job="zinc-flux", instance="a"}', values: 0x9 7x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxZoneExposed, eval_time: 19m }
+      - alertname: ZincFluxZoneExposed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux }
+            exp_annotations: { summary: "7 groups might not survive the loss of a rack" }
+
+  - interval: 1m
+    input_series:
       - { series: 'zinc_flux_ready{job="zinc-flux", instance="a"}', values: 1x9 0x30 }
     alert_rule_test:
       - { alertname: ZincFluxNodeNotReady, eval_time: 14m }

@@ -53,6 +53,13 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} nodes do not report" }
 
+      # The gauge stays raised for a minute after a node's second crash, so two crashes fire nothing.
+      - alert: ZincFluxNodeCrashLoop
+        expr: max by (job) (zinc_flux_cluster_crash_looping_nodes) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} nodes keep crashing" }
+
       - alert: ZincFluxNodeNotReady
         expr: zinc_flux_ready == 0
         for: 5m
@@ -64,6 +71,12 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} regions lack a healthy replica" }
+
+      - alert: ZincFluxZoneExposed
+        expr: max by (job) (zinc_flux_cluster_zone_exposed_groups) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} groups might not survive the loss of a rack" }
 
       # Each tick of a slow receiver resets the gauge, which must not reset the delay.
       - alert: ZincFluxLinkThrottled

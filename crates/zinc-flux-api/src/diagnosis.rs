@@ -2,6 +2,8 @@
 //!
 //! Invariant: a group in the state `unknown` is never reported as faulty.
 
+mod zones;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -67,6 +69,7 @@ impl ClusterStatus {
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
         problems.extend(self.iter_serving_problems());
+        problems.extend(self.find_zone_problem());
         problems.extend(self.iter_command_problems());
         problems.extend(
             self.iter_link_problems()

@@ -71,6 +71,9 @@ pub struct ClusterStatus {
     pub observer: u32,
     /// Whether the observer reaches no majority of the nodes. Another node may know more.
     pub is_partial: bool,
+    /// Whether every group would keep its quorum after the loss of any one rack. Null if no node has a `rack`.
+    #[serde(default)]
+    pub tolerates_zone_loss: Option<bool>,
     /// What is wrong, most severe first. Each cause is listed once.
     pub problems: Vec<ClusterProblem>,
     /// The changes to the topology that are not complete.

@@ -208,6 +208,11 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
                 count_regions(|region| region.group.is_under_replicated()),
             ),
             (
+                "cluster_zone_exposed_groups",
+                "Groups that the loss of one rack could stop; 0 without racks",
+                status.count_zone_exposed_groups().unwrap_or(0) as u64,
+            ),
+            (
                 "cluster_throttled_links",
                 "Links at an escrow bound or a full destination",
                 count_links(|link| !link.is_halted),

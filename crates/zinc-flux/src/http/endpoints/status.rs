@@ -58,6 +58,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
         last_audit: status.last_audit.as_ref().map(encode_audit),
         observer: status.observer.0,
         is_partial: status.is_partial,
+        tolerates_zone_loss: None,
         problems: Vec::new(),
         topology_changes: status
             .topology_changes
@@ -65,9 +66,13 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .map(super::topology::encode_change)
             .collect(),
     };
+    encoded_status.tolerates_zone_loss =
+        (encoded_status.count_zone_exposed_groups()).map(|group_count| group_count == 0);
     encoded_status.problems = encoded_status.list_problems();
     // The other problems of a frozen world follow from this one, and their remedies do not apply.
     if let Some(freeze) = session.server.node.inspect_core(|core| core.get_freeze()) {
+        encoded_status.tolerates_zone_loss =
+            (encoded_status.count_zone_exposed_groups()).map(|group_count| group_count == 0);
         encoded_status.problems = vec![ClusterProblem::new(
             Severity::Critical,
             freeze.describe_state(),
