@@ -69,6 +69,10 @@ fn main() -> ExitCode {
     let joint_count = iter_seeds()
         .filter(|seed| seed.hit_joint_configuration)
         .count();
+    let late_count = iter_seeds()
+        .filter(|seed| seed.max_outage > Duration::from_millis(500))
+        .count();
+    println!("{late_count} outages exceeded 500 ms");
     println!("{joint_count} losses hit a joint configuration");
     let failure_count = failure_flags
         .iter()

@@ -11,7 +11,6 @@ use crate::cluster::Cluster;
 use crate::node::{MIN_NETWORK_LATENCY, Node};
 use crate::simulation::Simulation;
 
-const MAX_OUTAGE: Duration = Duration::from_millis(500);
 /// The limit for the third replicas after the loss, and for the third zone after its return.
 const MAX_HEALING_TIME: Duration = Duration::from_secs(60);
 /// A move that takes no step for this long has ended.
@@ -75,14 +74,16 @@ impl ZoneLoss {
             }
             nodes
         };
-        measurement.replication_time =
-            await_healing(simulation, ZONE_COUNT - 1, &mut measurement.max_outage).await;
+        measurement.replication_time = self
+            .await_healing(simulation, ZONE_COUNT - 1, &mut measurement.max_outage)
+            .await;
         if self.returns {
             for index in zone_nodes {
                 (simulation.get_cluster()).update_node(index, Node::start_process);
             }
-            measurement.spread_time =
-                await_healing(simulation, ZONE_COUNT, &mut measurement.max_outage).await;
+            measurement.spread_time = self
+                .await_healing(simulation, ZONE_COUNT, &mut measurement.max_outage)
+                .await;
         }
         *self.measurement.lock().expect("no task has panicked") = measurement;
     }
@@ -124,54 +125,56 @@ impl ZoneLoss {
         }
         true
     }
-}
 
-/// Returns the time until every group has three healthy, running voters in `zone_count` zones.
-async fn await_healing(
-    simulation: &Simulation,
-    zone_count: u32,
-    max_outage: &mut Duration,
-) -> Duration {
-    let start_time = simulation.get_run_time();
-    let groups = list_groups(&simulation.get_cluster());
-    let mut serving_times = BTreeMap::from_iter(groups.iter().map(|&group| (group, start_time)));
-    loop {
-        simulation.sleep(POLL_INTERVAL).await;
-        let (now, mut unhealed_group) = (simulation.get_run_time(), None);
-        for &group in &groups {
-            let cluster = simulation.get_cluster();
-            let Some(status) = find_leader_status(&cluster, group) else {
-                unhealed_group = Some(group);
-                continue;
+    /// Returns the time until every group has three healthy, running voters in `zone_count` zones.
+    async fn await_healing(
+        &self,
+        simulation: &Simulation,
+        zone_count: u32,
+        max_outage: &mut Duration,
+    ) -> Duration {
+        let start_time = simulation.get_run_time();
+        let groups = list_groups(&simulation.get_cluster());
+        let mut serving_times =
+            BTreeMap::from_iter(groups.iter().map(|&group| (group, start_time)));
+        loop {
+            simulation.sleep(POLL_INTERVAL).await;
+            let (now, mut unhealed_group) = (simulation.get_run_time(), None);
+            for &group in &groups {
+                let cluster = simulation.get_cluster();
+                let Some(status) = find_leader_status(&cluster, group) else {
+                    unhealed_group = Some(group);
+                    continue;
+                };
+                let running_voters = (status.healthy_voters.iter().copied())
+                    .filter(|node| cluster.get_nodes()[node.0 as usize].process.is_some());
+                let zones = Vec::from_iter(running_voters.map(|node| get_zone(&cluster, node)));
+                if status.voter_sets.len() > 1
+                    || zones.len() < 3
+                    || BTreeSet::from_iter(zones).len() < zone_count as usize
+                {
+                    unhealed_group = Some(group);
+                }
+                drop(cluster);
+                let outage = now - serving_times.insert(group, now).unwrap_or(now);
+                *max_outage = outage.max(*max_outage);
+                if outage > self.max_outage {
+                    let time = simulation.get_cluster().time;
+                    simulation.record_error(format!(
+                        "group {group} did not serve for {outage:?}, until {time:?}"
+                    ));
+                }
+            }
+            let Some(group) = unhealed_group else {
+                return now - start_time;
             };
-            let running_voters = (status.healthy_voters.iter().copied())
-                .filter(|node| cluster.get_nodes()[node.0 as usize].process.is_some());
-            let zones = Vec::from_iter(running_voters.map(|node| get_zone(&cluster, node)));
-            if status.voter_sets.len() > 1
-                || zones.len() < 3
-                || BTreeSet::from_iter(zones).len() < zone_count as usize
-            {
-                unhealed_group = Some(group);
-            }
-            drop(cluster);
-            let outage = now - serving_times.insert(group, now).unwrap_or(now);
-            *max_outage = outage.max(*max_outage);
-            if outage > MAX_OUTAGE {
-                let time = simulation.get_cluster().time;
+            if now > start_time + MAX_HEALING_TIME {
+                let statuses = Vec::from_iter(iter_replicas(&simulation.get_cluster(), group));
                 simulation.record_error(format!(
-                    "group {group} did not serve for {outage:?}, until {time:?}"
-                ));
-            }
-        }
-        let Some(group) = unhealed_group else {
-            return now - start_time;
-        };
-        if now > start_time + MAX_HEALING_TIME {
-            let statuses = Vec::from_iter(iter_replicas(&simulation.get_cluster(), group));
-            simulation.record_error(format!(
                 "group {group} lacks three replicas in {zone_count} zones after {MAX_HEALING_TIME:?}: {statuses:?}"
             ));
-            return now - start_time;
+                return now - start_time;
+            }
         }
     }
 }
