@@ -24,3 +24,22 @@ fn ticks_on_both_back_ends_and_balances() {
         "{stdout}"
     );
 }
+
+#[test]
+fn covered_mode_logs_less_in_every_scene_that_has_inflow() {
+    let output = Command::new(env!("CARGO_BIN_EXE_zinc-flux-rivers"))
+        .args("--width 48 --warmup-s 3 --duration-s 2 --scenes".split(' '))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    let rows = stdout.lines().skip(1).map(|line| {
+        let columns = Vec::from_iter(line.split_whitespace());
+        (columns[0], columns[2].parse::<usize>().unwrap())
+    });
+    let rows = Vec::from_iter(rows);
+    assert_eq!(rows.len(), 16, "{stdout}");
+    for &[(scene, exact_bytes), (_, covered_bytes)] in rows.as_chunks().0 {
+        assert!(covered_bytes < exact_bytes || scene == "Lake", "{stdout}");
+    }
+}

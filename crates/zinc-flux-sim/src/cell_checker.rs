@@ -2,15 +2,12 @@
 //!
 //! Invariants checked: no cell is negative, and a read has the totals of the tick that it names.
 
-mod rewinds;
-
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zinc_flux_cluster::CellRange;
 use zinc_flux_ledger::{Direction, LinkId, OpenTick, QuantityId, RegionId, RegionState};
-
-use rewinds::RewindChecker;
+use zinc_flux_workload::rewind::{RewindChecker, TickState};
 
 /// Compares cell reads with the live cells. Its world must hold fewer than 2^63 units per region.
 #[derive(Clone, Debug, Default)]
@@ -100,7 +97,7 @@ impl CellChecker {
             rewinds, counts, ..
         } = &mut *self.lock_observations();
         if let Some(rewinds) = rewinds {
-            let rewind = rewinds.check_start(tick, term)?;
+            let rewind = rewinds.check_start(TickState::new(tick, term))?;
             counts.rewind_count += u64::from(rewind.has_lost_flow);
             counts.cover_count += u64::from(rewind.has_cover);
         }
@@ -110,7 +107,7 @@ impl CellChecker {
     /// Checks and records the cells of `tick`, whose physics has run.
     pub(crate) fn check_tick(&self, tick: &OpenTick, term: u64) -> Result<(), String> {
         if let Some(rewinds) = &mut self.lock_observations().rewinds {
-            rewinds.record_end(tick, term);
+            rewinds.record_end(TickState::new(tick, term));
         }
         for quantity in (0..tick.get_quantities().len() as u16).map(QuantityId) {
             let cells = tick.list_nonzero_cells(quantity);

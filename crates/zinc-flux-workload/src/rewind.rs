@@ -3,7 +3,10 @@
 //! Invariant: it uses only what physics can see in its ticks. It knows neither the log nor the times
 //! of the checkpoints, so it tries each tick of the interval as the latest checkpoint.
 
+mod takeovers;
+
 use serde::{Deserialize, Serialize};
+pub use takeovers::{Rewind, RewindChecker, TickState};
 use zinc_flux_ledger::{CheckpointMode, OpenTick, QuantityId};
 
 /// One cell, with its cumulative logged writes.
@@ -28,8 +31,8 @@ impl CellObservation {
     }
 }
 
-/// Returns the cells of `quantity` with their transfers. The caller adds its other logged writes.
-pub fn observe_cells(tick: &OpenTick, quantity: QuantityId) -> Vec<CellObservation> {
+/// Returns the cells of `quantity` with their transfers.
+fn observe_cells(tick: &OpenTick, quantity: QuantityId) -> Vec<CellObservation> {
     let mut cells = vec![CellObservation::default(); tick.get_cell_count() as usize];
     for (cell, value) in tick.list_nonzero_cells(quantity) {
         cells[cell as usize].value = value;
@@ -49,7 +52,7 @@ pub fn observe_cells(tick: &OpenTick, quantity: QuantityId) -> Vec<CellObservati
 ///
 /// `history` has the cells at the end of consecutive ticks, up to the last committed one. `successor`
 /// has them before the next leader's first physics. An empty result is a violation.
-pub fn list_possible_checkpoints(
+fn list_possible_checkpoints(
     mode: CheckpointMode,
     history: &[&[CellObservation]],
     successor: &[CellObservation],

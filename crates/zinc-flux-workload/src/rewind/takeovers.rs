@@ -1,26 +1,39 @@
 //! Compares the cells with which each leader starts with those of its predecessors.
 //!
 //! Invariant checked: a takeover meets the guarantee of each quantity's checkpoint mode, and rewinds at
-//! most one second. Transfers must be the only logged writes, and the topology must not change.
+//! most one second. The topology must not change.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{OpenTick, QuantityDefinition, QuantityId, RegionId};
-use zinc_flux_workload::rewind::{CellObservation, list_possible_checkpoints, observe_cells};
 
-/// A region at the end of one tick.
-#[derive(Clone, Debug)]
-struct TickState {
+use super::{CellObservation, list_possible_checkpoints, observe_cells};
+
+/// A region before or after the physics of one tick.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TickState {
+    /// The region.
+    pub region: RegionId,
+    /// The term of its leader.
+    pub term: u64,
+    /// The number of the tick.
+    pub tick_number: u64,
     quantities: Vec<QuantityDefinition>,
-    fields: Vec<Vec<CellObservation>>,
+    /// The cells of each quantity.
+    pub fields: Vec<Vec<CellObservation>>,
     /// The most ticks that a failover may rewind.
     interval_tick_count: u64,
 }
 
 impl TickState {
-    fn new(tick: &OpenTick) -> Self {
+    /// Observes `tick`. The caller adds logged writes other than transfers to `fields`.
+    pub fn new(tick: &OpenTick, term: u64) -> Self {
         let ids = (0..tick.get_quantities().len() as u16).map(QuantityId);
         Self {
+            region: tick.get_region_id(),
+            term,
+            tick_number: tick.get_tick(),
             quantities: tick.get_quantities().to_vec(),
             fields: ids.map(|id| observe_cells(tick, id)).collect(),
             interval_tick_count: (tick.get_tick_rate().get_hz() as u64).max(1),
@@ -46,23 +59,24 @@ type History = BTreeMap<u64, TickState>;
 
 /// What a takeover has done to the cells.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Rewind {
+pub struct Rewind {
+    /// Whether any cell differs from the predecessor's last committed tick.
     pub has_lost_flow: bool,
     /// Whether the result is one that exact mode would not permit.
     pub has_cover: bool,
 }
 
+/// Takes the states of each region in ascending order of term and tick.
 #[derive(Debug, Default)]
-pub(super) struct RewindChecker(BTreeMap<(RegionId, u64), History>);
+pub struct RewindChecker(BTreeMap<(RegionId, u64), History>);
 
 impl RewindChecker {
-    /// Checks `tick` before its physics, if it is the first of `term`.
-    pub fn check_start(&mut self, tick: &OpenTick, term: u64) -> Result<Rewind, String> {
-        let (region, base_tick) = (tick.get_region_id(), tick.get_tick() - 1);
+    /// Checks the `state` before a tick's physics, if it is the first of its term.
+    pub fn check_start(&mut self, mut state: TickState) -> Result<Rewind, String> {
+        let (region, term, base_tick) = (state.region, state.term, state.tick_number - 1);
         if self.0.contains_key(&(region, term)) {
             return Ok(Rewind::default());
         }
-        let mut state = TickState::new(tick);
         let histories = self.0.range((region, 0)..(region, term)).rev();
         let result = (histories.map(|(_, history)| history)).find_map(|history| {
             Some((
@@ -82,10 +96,10 @@ impl RewindChecker {
         Ok(rewind)
     }
 
-    /// Records `tick` after its physics.
-    pub fn record_end(&mut self, tick: &OpenTick, term: u64) {
-        let history = self.0.entry((tick.get_region_id(), term)).or_default();
-        history.insert(tick.get_tick(), TickState::new(tick));
+    /// Records the `state` after a tick's physics.
+    pub fn record_end(&mut self, state: TickState) {
+        let history = self.0.entry((state.region, state.term)).or_default();
+        history.insert(state.tick_number, state);
     }
 }
 
