@@ -43,7 +43,9 @@ internal static class PackageTests
         Assert.Equal(2_000_000UL, fluxes[0].Amount);
         tick.ApplySources(Water, "rain", firstCell: 100, [5, 6]);
         tick.ApplyDeferredSinks(Water, "evaporation", firstCell: 100, [1]);
-        Assert.Equal((4UL, 4_000_006UL), (tick.GetCells(Water)[100], tick.GetCells(Water)[101]));
+        tick.ApplyRewindableSources(Water, "dew", firstCell: 100, [3, 2]);
+        tick.ApplyRewindableSinks(Water, "seepage", firstCell: 100, [1, 1]);
+        Assert.Equal((6UL, 4_000_007UL), (tick.GetCells(Water)[100], tick.GetCells(Water)[101]));
 
         tick.SetLinkBound(link: 0, Water, bound: 64);
         ulong[] amounts = [.. Enumerable.Repeat(10UL, tick.GetLink(0).PeerCells.Length)];

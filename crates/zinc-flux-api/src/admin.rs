@@ -128,12 +128,23 @@ pub struct ReplicaLog {
     pub index: u64,
 }
 
+/// A change of a quantity's checkpoint mode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CheckpointModeRequest {
+    /// The quantity's name.
+    pub quantity: String,
+    /// `exact` or `covered`.
+    #[schema(value_type = String, pattern = "^(exact|covered)$")]
+    pub checkpoint_mode: crate::CheckpointMode,
+}
+
 /// A registered quantity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct QuantityProgress {
     /// The quantity's ID.
     pub id: u16,
-    /// The regions that have not reported it yet. They add it when they are reachable.
+    /// The regions that have not reported it and the latest checkpoint modes yet. They follow when they are reachable.
     pub pending_region_count: u32,
 }
 

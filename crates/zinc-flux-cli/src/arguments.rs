@@ -485,6 +485,13 @@ pub enum QuantityCommand {
         #[arg(long, value_name = "UNITS", default_value_t = zinc_flux::world::DEFAULT_ESCROW_BOUND)]
         escrow_bound: u64,
     },
+    /// Change what a quantity logs, and what a failover rewinds, in the running world
+    SetCheckpointMode {
+        /// The quantity's name
+        name: String,
+        /// `exact`, or `covered` for fields such as rivers and wind
+        mode: zinc_flux::CheckpointMode,
+    },
 }
 
 #[derive(Subcommand)]

@@ -5,9 +5,10 @@ use reqwest::Method;
 use serde::Serialize;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CommandKey, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
-    NodeStateRequest, Quantity, QuantityProgress, RecoveryReport, RecoveryRequest, ScanRequest,
-    Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
+    CheckResult, CheckpointMode, CheckpointModeRequest, CommandKey, CreationProgress, MoveProgress,
+    MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress,
+    RecoveryReport, RecoveryRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList,
+    TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -87,6 +88,20 @@ impl Client {
                     .with_json(quantity),
             )
             .await
+    }
+
+    /// Changes the checkpoint mode of `quantity`. Repeat the call until no region is pending.
+    pub async fn set_checkpoint_mode(
+        &self,
+        quantity: &str,
+        checkpoint_mode: CheckpointMode,
+    ) -> Result<QuantityProgress, ClientError> {
+        let body = CheckpointModeRequest {
+            quantity: quantity.to_owned(),
+            checkpoint_mode,
+        };
+        let request = ApiRequest::new(Method::PUT, "/v1/quantities/checkpoint-mode").with_new_key();
+        (self.transport).fetch_json(request.with_json(&body)).await
     }
 
     /// Drains, removes or reactivates `node`. Repeat the call until the progress shows completion.

@@ -78,6 +78,12 @@
 // Six neighbors, with wraparound.
 #define ZF_TOPOLOGY_HEXAGONAL_TORUS 2
 
+// A failover rewinds the interior flow of a checkpoint group to one tick. It is the default.
+#define ZF_CHECKPOINT_MODE_EXACT 0
+
+// Rivers and wind log far less, and a failover rewinds each border cell to a time of its own.
+#define ZF_CHECKPOINT_MODE_COVERED 1
+
 // The result of a call. `zf_get_error_message` describes any value but `ZF_STATUS_OK`.
 enum ZfStatus
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
@@ -896,6 +902,24 @@ ZfStatus zf_tick_apply_deferred_sinks(struct ZfTick *tick,
                                       const uint64_t *amounts,
                                       size_t amount_count);
 
+// Like `zf_tick_apply_deferred_sources`, but causes no checkpoint, and a failover rewinds it. Use it
+// only for sources without a counterpart, such as sunlight, and never for a conversion.
+ZfStatus zf_tick_apply_rewindable_sources(struct ZfTick *tick,
+                                          uint16_t quantity,
+                                          const char *reason,
+                                          uint32_t first_cell,
+                                          const uint64_t *amounts,
+                                          size_t amount_count);
+
+// Like `zf_tick_apply_deferred_sinks`, but causes no checkpoint, and a failover rewinds it. Use it
+// only for sinks without a counterpart, such as radiation, and never for a conversion.
+ZfStatus zf_tick_apply_rewindable_sinks(struct ZfTick *tick,
+                                        uint16_t quantity,
+                                        const char *reason,
+                                        uint32_t first_cell,
+                                        const uint64_t *amounts,
+                                        size_t amount_count);
+
 // Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
 // Call it in every tick.
 ZfStatus zf_tick_publish_halo(struct ZfTick *tick, uint16_t quantity);
@@ -915,6 +939,14 @@ ZfStatus zf_tick_set_link_bound(struct ZfTick *tick,
 ZfStatus zf_node_create_world(const struct ZfNode *node,
                               const struct ZfWorld *world,
                               uint32_t timeout_ms);
+
+// Sets the checkpoint mode of the quantity called `quantity` in the running world, and blocks until
+// that is committed. `mode` is a `ZF_CHECKPOINT_MODE_` constant. `pending_region_count` receives the
+// number of regions that have yet to adopt it; repeat the call to follow that.
+ZfStatus zf_node_set_checkpoint_mode(const struct ZfNode *node,
+                                     const char *quantity,
+                                     uint32_t mode,
+                                     uint32_t *pending_region_count);
 
 #ifdef __cplusplus
 }  // extern "C"

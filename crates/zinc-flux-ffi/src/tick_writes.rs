@@ -240,6 +240,38 @@ pub unsafe extern "C" fn zf_tick_apply_deferred_sinks(
     unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
 }
 
+/// Like `zf_tick_apply_deferred_sources`, but causes no checkpoint, and a failover rewinds it. Use it
+/// only for sources without a counterpart, such as sunlight, and never for a conversion.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_tick_apply_rewindable_sources(
+    tick: Option<&mut ZfTick>,
+    quantity: u16,
+    reason: *const c_char,
+    first_cell: u32,
+    amounts: *const u64,
+    amount_count: usize,
+) -> ZfStatus {
+    let (write, amounts) = (OpenTick::apply_rewindable_sources, (amounts, amount_count));
+    // SAFETY: the crate's pointer contract.
+    unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
+}
+
+/// Like `zf_tick_apply_deferred_sinks`, but causes no checkpoint, and a failover rewinds it. Use it
+/// only for sinks without a counterpart, such as radiation, and never for a conversion.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_tick_apply_rewindable_sinks(
+    tick: Option<&mut ZfTick>,
+    quantity: u16,
+    reason: *const c_char,
+    first_cell: u32,
+    amounts: *const u64,
+    amount_count: usize,
+) -> ZfStatus {
+    let (write, amounts) = (OpenTick::apply_rewindable_sinks, (amounts, amount_count));
+    // SAFETY: the crate's pointer contract.
+    unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
+}
+
 /// Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
 /// Call it in every tick.
 #[unsafe(no_mangle)]

@@ -2,11 +2,13 @@
 
 use std::ffi::c_char;
 use std::hash::{Hash, Hasher};
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use zinc_flux::world::{CellLayout, DEFAULT_ESCROW_BOUND, GridLayout, Topology, WorldDefinition};
 use zinc_flux::{
-    CreateWorldError, QuantityDefinition, RegionContents, RegionDefinition, TickRate, WorldPlan,
+    CheckpointMode, CreateWorldError, QuantityDefinition, RegionContents, RegionDefinition,
+    TickRate, WorldPlan,
 };
 
 use crate::arguments::{borrow_array, borrow_text, require_pointer};
@@ -19,6 +21,11 @@ pub const ZF_TOPOLOGY_GRID: u32 = 0;
 pub const ZF_TOPOLOGY_SQUARE_TORUS: u32 = 1;
 /// Six neighbors, with wraparound.
 pub const ZF_TOPOLOGY_HEXAGONAL_TORUS: u32 = 2;
+
+/// A failover rewinds the interior flow of a checkpoint group to one tick. It is the default.
+pub const ZF_CHECKPOINT_MODE_EXACT: u32 = 0;
+/// Rivers and wind log far less, and a failover rewinds each border cell to a time of its own.
+pub const ZF_CHECKPOINT_MODE_COVERED: u32 = 1;
 
 /// A conserved quantity of a new world.
 #[repr(C)]
@@ -156,5 +163,29 @@ pub unsafe extern "C" fn zf_node_create_world(
             CreateWorldError::Timeout { .. } => Failure::new(ZfStatus::Unavailable, error),
             CreateWorldError::Stopped => Failure::new(ZfStatus::Stopped, error),
         })
+    })
+}
+
+/// Sets the checkpoint mode of the quantity called `quantity` in the running world, and blocks until
+/// that is committed. `mode` is a `ZF_CHECKPOINT_MODE_` constant. `pending_region_count` receives the
+/// number of regions that have yet to adopt it; repeat the call to follow that.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_node_set_checkpoint_mode(
+    node: Option<&ZfNode>,
+    quantity: *const c_char,
+    mode: u32,
+    pending_region_count: Option<&mut MaybeUninit<u32>>,
+) -> ZfStatus {
+    call_node(node, |node| {
+        let output = require_pointer("pending_region_count", pending_region_count)?;
+        // SAFETY: the crate's pointer contract.
+        let quantity = unsafe { borrow_text("quantity", quantity) }?;
+        let mode = match mode {
+            ZF_CHECKPOINT_MODE_EXACT => CheckpointMode::Exact,
+            ZF_CHECKPOINT_MODE_COVERED => CheckpointMode::Covered,
+            _ => return Err(Failure::from_invalid(format!("mode {mode} is unknown"))),
+        };
+        output.write(node.set_checkpoint_mode(quantity, mode)?);
+        Ok(())
     })
 }

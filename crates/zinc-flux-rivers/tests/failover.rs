@@ -136,7 +136,7 @@ fn create_world(node: &Node) {
 
 /// Runs until it is killed or its parent ends. It reports once that it is ready and an audit balances.
 fn run_node(directory: &Path, id: u32) {
-    let node = Node::start(NodeConfig::load(&get_node_config_path(directory, NodeId(id))).unwrap());
+    let node = Node::start(NodeConfig::load(get_node_config_path(directory, NodeId(id))).unwrap());
     let (node, trace_path) = (node.unwrap(), directory.join(format!("trace-{id}")));
     let is_creator = id == 0 && !trace_path.exists();
     let trace = File::options().append(true).create(true).open(trace_path);

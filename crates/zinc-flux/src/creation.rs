@@ -1,4 +1,4 @@
-//! Creates a world from a host process.
+//! Creates and configures a world from a host process.
 //!
 //! Invariant: every step is idempotent, so an interrupted creation resumes and a completed one is
 //! left unchanged.
@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, CreationProgress, WorldPlan};
 use zinc_flux_cluster::{Request, RequestError, Response};
-use zinc_flux_ledger::{AccountId, RegionContents, RegionDefinition, RegionId, RegionState};
+use zinc_flux_ledger::{
+    AccountId, CheckpointMode, RegionContents, RegionDefinition, RegionId, RegionState,
+};
 
 use crate::NodeHandle;
 
@@ -87,6 +89,26 @@ impl NodeHandle {
             std::thread::sleep(POLL_INTERVAL);
         }
         Err(CreateWorldError::Stopped)
+    }
+
+    /// Sets the checkpoint mode of the quantity called `quantity`, and blocks until that is committed.
+    /// Returns the number of regions that have yet to adopt it; repeat the call to follow that.
+    pub fn set_checkpoint_mode(
+        &self,
+        quantity: &str,
+        mode: CheckpointMode,
+    ) -> Result<u32, RequestError> {
+        let quantity = quantity.to_owned();
+        let request = ControlRequest::SetCheckpointMode { quantity, mode };
+        match self.execute_request(Request::Control(request))? {
+            Response::Control(ControlResponse::Quantity {
+                pending_region_count,
+                ..
+            }) => Ok(pending_region_count),
+            response => Err(RequestError::Invalid(format!(
+                "unexpected response {response:?}"
+            ))),
+        }
     }
 
     /// Submits the missing regions, and returns early if one must be retried.

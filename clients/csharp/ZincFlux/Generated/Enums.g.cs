@@ -179,4 +179,8 @@ public static class Constants
     public const uint AbiVersion = 1;
     /// <summary>The largest <c>element_count</c> of a quantizer.</summary>
     public const nuint MaxQuantizerElementCount = 1 << 28;
+    /// <summary>A failover rewinds the interior flow of a checkpoint group to one tick. It is the default.</summary>
+    public const uint CheckpointModeExact = 0;
+    /// <summary>Rivers and wind log far less, and a failover rewinds each border cell to a time of its own.</summary>
+    public const uint CheckpointModeCovered = 1;
 }

@@ -187,6 +187,12 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_tick_apply_deferred_sinks(nint tick, ushort quantity, byte* reason, uint firstCell, ulong* amounts, nuint amountCount);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_apply_rewindable_sources(nint tick, ushort quantity, byte* reason, uint firstCell, ulong* amounts, nuint amountCount);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_apply_rewindable_sinks(nint tick, ushort quantity, byte* reason, uint firstCell, ulong* amounts, nuint amountCount);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_tick_publish_halo(nint tick, ushort quantity);
 
     [DllImport(LibraryName, ExactSpelling = true)]
@@ -197,4 +203,7 @@ internal static unsafe partial class NativeMethods
 
     [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_node_create_world(nint node, ZfWorld* world, uint timeoutMs);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_node_set_checkpoint_mode(nint node, byte* quantity, uint mode, uint* pendingRegionCount);
 }

@@ -246,4 +246,24 @@ unsafe partial class Node
         batch = status == Status.Ok ? new Batch(output) : default!;
         return status;
     }
+
+    /// <summary>Sets the checkpoint mode of the quantity called <c>quantity</c> in the running world, and blocks until
+    /// that is committed. <c>mode</c> is a <c>ZF_CHECKPOINT_MODE_</c> constant. <c>pending_region_count</c> receives the
+    /// number of regions that have yet to adopt it; repeat the call to follow that.</summary>
+    public uint SetCheckpointMode(string quantity, uint mode)
+    {
+        TrySetCheckpointMode(quantity, mode, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="SetCheckpointMode"/>, but returns the status instead of throwing it.</summary>
+    public Status TrySetCheckpointMode(string quantity, uint mode, out uint pendingRegionCount)
+    {
+        using var lease = _handle.Acquire();
+        using var arena = new Arena(stackalloc byte[Arena.StackByteCount]);
+        uint output;
+        Status status = NativeMethods.zf_node_set_checkpoint_mode(lease.Pointer, arena.CopyString(quantity), mode, &output);
+        pendingRegionCount = status == Status.Ok ? output : default!;
+        return status;
+    }
 }

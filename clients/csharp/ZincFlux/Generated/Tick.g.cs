@@ -425,6 +425,42 @@ unsafe partial struct Tick
         }
     }
 
+    /// <summary>Like <c>zf_tick_apply_deferred_sources</c>, but causes no checkpoint, and a failover rewinds it. Use it
+    /// only for sources without a counterpart, such as sunlight, and never for a conversion.</summary>
+    public void ApplyRewindableSources(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
+    {
+        TryApplyRewindableSources(quantity, reason, firstCell, amounts).ThrowIfFailed();
+    }
+
+    /// <summary>Like <see cref="ApplyRewindableSources"/>, but returns the status instead of throwing it.</summary>
+    public Status TryApplyRewindableSources(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
+    {
+        using var lease = _handle.Acquire();
+        using var arena = new Arena(stackalloc byte[Arena.StackByteCount]);
+        fixed (ulong* amountsPointer = amounts)
+        {
+            return NativeMethods.zf_tick_apply_rewindable_sources(lease.Pointer, quantity, arena.CopyString(reason), firstCell, amountsPointer, (nuint)amounts.Length);
+        }
+    }
+
+    /// <summary>Like <c>zf_tick_apply_deferred_sinks</c>, but causes no checkpoint, and a failover rewinds it. Use it
+    /// only for sinks without a counterpart, such as radiation, and never for a conversion.</summary>
+    public void ApplyRewindableSinks(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
+    {
+        TryApplyRewindableSinks(quantity, reason, firstCell, amounts).ThrowIfFailed();
+    }
+
+    /// <summary>Like <see cref="ApplyRewindableSinks"/>, but returns the status instead of throwing it.</summary>
+    public Status TryApplyRewindableSinks(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
+    {
+        using var lease = _handle.Acquire();
+        using var arena = new Arena(stackalloc byte[Arena.StackByteCount]);
+        fixed (ulong* amountsPointer = amounts)
+        {
+            return NativeMethods.zf_tick_apply_rewindable_sinks(lease.Pointer, quantity, arena.CopyString(reason), firstCell, amountsPointer, (nuint)amounts.Length);
+        }
+    }
+
     /// <summary>Sends the border cells of <c>quantity</c>, as they are at the end of this tick, to every neighbor.
     /// Call it in every tick.</summary>
     public void PublishHalo(ushort quantity)

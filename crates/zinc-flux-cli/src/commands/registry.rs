@@ -1,8 +1,8 @@
 //! `quantity` and `token` commands: the two registries that the directory stores.
 
 use anyhow::{Result, ensure};
-use zinc_flux_api::Quantity;
-use zinc_flux_client::Client;
+use zinc_flux_api::{Quantity, QuantityProgress};
+use zinc_flux_client::ClientError;
 
 use crate::arguments::{Connected, QuantityCommand, TokenCommand};
 use crate::connection::ProgressTimer;
@@ -66,44 +66,54 @@ pub async fn run_quantity_command(
             checkpoint_mode,
             escrow_bound,
         } => {
-            add_quantity(
-                &client,
-                &Quantity {
-                    name,
-                    unit,
-                    scale: scale.into(),
-                    checkpoint_group,
-                    checkpoint_mode,
-                    escrow_bound: escrow_bound.into(),
-                },
-            )
-            .await
+            let quantity = Quantity {
+                name,
+                unit,
+                scale: scale.into(),
+                checkpoint_group,
+                checkpoint_mode,
+                escrow_bound: escrow_bound.into(),
+            };
+            let progress = wait_for_regions(async || client.add_quantity(&quantity).await).await?;
+            print_line(format!(
+                "Quantity {} has ID {}.",
+                quantity.name, progress.id
+            ))?;
+            print_pending_regions(&progress, "add")
+        }
+        QuantityCommand::SetCheckpointMode { name, mode } => {
+            let progress =
+                wait_for_regions(async || client.set_checkpoint_mode(&name, mode).await).await?;
+            print_line(format!("Quantity {name} has checkpoint mode {mode}."))?;
+            print_pending_regions(&progress, "adopt")
         }
     }
 }
 
-async fn add_quantity(client: &Client, quantity: &Quantity) -> Result<()> {
-    let spinner = start_progress_bar("Updating regions", None);
+/// Repeats an idempotent change of a quantity until the reachable regions have it.
+async fn wait_for_regions(
+    change_quantity: impl AsyncFn() -> Result<QuantityProgress, ClientError>,
+) -> Result<QuantityProgress> {
+    let _spinner = start_progress_bar("Updating regions", None);
     let mut timer = ProgressTimer::new(PROPAGATION_TIMEOUT);
-    let mut progress = client.add_quantity(quantity).await?;
-    // Unreachable regions add the quantity later, so the timeout is not an error.
+    let mut progress = change_quantity().await?;
+    // Unreachable regions follow later, so the timeout is not an error.
     while progress.pending_region_count > 0
         && timer
             .wait_for_next_poll(progress.pending_region_count as usize, "regions")
             .await
             .is_ok()
     {
-        progress = client.add_quantity(quantity).await?;
+        progress = change_quantity().await?;
     }
-    drop(spinner);
-    print_line(format!(
-        "Quantity {} has ID {}.",
-        quantity.name, progress.id
-    ))?;
+    Ok(progress)
+}
+
+fn print_pending_regions(progress: &QuantityProgress, verb: &str) -> Result<()> {
     match progress.pending_region_count {
         0 => Ok(()),
         count => print_line(format!(
-            "{count} regions will add it when they are reachable."
+            "{count} regions will {verb} it when they are reachable."
         )),
     }
 }

@@ -284,3 +284,37 @@ fn imported_world_refuses_the_ids_of_settled_offers() {
     }
     api.apply_command(0, json!([1, 5, 8].map(build_offer)));
 }
+
+#[test]
+fn checkpoint_modes_survive_a_restart_an_import_and_a_restore() {
+    let workspace = Workspace::new();
+    let covered_ore = r#"name = "ore", checkpoint_mode = "covered""#;
+    let world = STATIC_WORLD.replace(r#"name = "ore""#, covered_ore);
+    fs::write(workspace.get_path("world.toml"), world).unwrap();
+    let mut cluster = Cluster::start_in(workspace, "world.toml --nodes 3");
+    let list_modes = |cluster: &Cluster| {
+        let table = cluster.workspace.run_command("quantity list");
+        let rows = table.lines().skip(1);
+        Vec::from_iter(rows.map(|row| row.split_whitespace().last().unwrap().to_owned()))
+    };
+    assert_eq!(list_modes(&cluster), ["exact", "covered"]);
+    let workspace = &cluster.workspace;
+    workspace.assert_failure("quantity set-checkpoint-mode tin exact", 2, "tin");
+    workspace.assert_failure("quantity set-checkpoint-mode ore fast", 2, "covered");
+    workspace.run_command("quantity set-checkpoint-mode gold covered");
+    workspace.run_command("quantity set-checkpoint-mode ore exact");
+    workspace.run_command("quantity add smoke --checkpoint-mode covered");
+    workspace.run_command("export world.jsonl");
+    workspace.run_command("backup world.backup");
+
+    let restored = Workspace::new();
+    let backup_paths = [workspace, &restored].map(|workspace| workspace.get_path("world.backup"));
+    fs::copy(&backup_paths[0], &backup_paths[1]).unwrap();
+    let restored = Cluster::start_in(restored, "--restore world.backup --nodes 1");
+    cluster.stop_nodes(&[0, 1, 2], rustix::process::Signal::KILL);
+    cluster.restart_nodes(&[0, 1, 2]);
+    (0..3).for_each(|node| cluster.connect_api().wait_until_ready(node));
+    for cluster in [&cluster, &import_export(&cluster, 1), &restored] {
+        assert_eq!(list_modes(cluster), ["covered", "exact", "covered"]);
+    }
+}

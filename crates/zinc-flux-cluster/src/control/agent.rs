@@ -166,7 +166,7 @@ impl Agent {
         shards: &ShardHost,
     ) {
         let report = self.build_report(context, regions, shards);
-        self.add_missing_quantities(context, &report);
+        self.update_region_registries(context, &report);
         let view = &self.cache.view;
         (context.replication).query_retained_groups(|group| {
             view.find_group_nodes(group).into_iter().flatten().copied()
@@ -187,18 +187,23 @@ impl Agent {
             context.now.monotonic + REPORT_INTERVAL.mul_f64(1.0 - context.random.f64() / 4.0);
     }
 
-    fn add_missing_quantities(&self, context: &mut Context, report: &NodeReport) {
+    fn update_region_registries(&self, context: &mut Context, report: &NodeReport) {
         let Some(world) = &self.cache.view.world else {
             return;
         };
+        let mode_revision = self.cache.view.get_checkpoint_mode_revision();
         for GroupReport { group, status, .. } in &report.led_groups {
-            if status
-                .as_ref()
-                .is_some_and(|status| usize::from(status.quantity_count) < world.quantities.len())
+            if let Some(status) = status
+                && (usize::from(status.quantity_count) < world.quantities.len()
+                    || status.checkpoint_mode_revision < Some(mode_revision))
             {
                 let request = AnyRequest::Region(
                     RegionId(group.0),
-                    RegionPeerRequest::AddQuantities(self.cache.view.list_registry()).into(),
+                    RegionPeerRequest::UpdateRegistry(
+                        self.cache.view.list_registry(),
+                        mode_revision,
+                    )
+                    .into(),
                 );
                 context.send_request(Destination::Leader(*group), request, REPORT_INTERVAL);
             }

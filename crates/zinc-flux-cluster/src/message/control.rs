@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux_ledger::{CommandKey, QuantityDefinition, QuantityId, RegionId};
+use zinc_flux_ledger::{CheckpointMode, CommandKey, QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::error::ControlError;
@@ -121,9 +121,9 @@ pub enum ControlRequest {
     GetTopology,
     /// Returns `CutRegions` for one of the latest audits, by its epoch.
     GetCutRegions(u64),
-    /// Executes `SetMemberState`, `MoveRegion`, `AddQuantity`, `CreateToken` or `RevokeToken` at most
-    /// once per key, and stores a refusal too. A retry repeats the key, and a poll takes a new one.
-    /// A request without this wrapper gets a key of its own.
+    /// Executes `SetMemberState`, `MoveRegion`, `AddQuantity`, `SetCheckpointMode`, `CreateToken` or
+    /// `RevokeToken` at most once per key, and stores a refusal too. A retry repeats the key, and a poll
+    /// takes a new one. A request without this wrapper gets a key of its own.
     Keyed(CommandKey, Box<ControlRequest>),
     /// Stores `error` as the result of `key`. If the key has a result, it acts like `ChangeTopology`.
     RefuseTopologyChange {
@@ -143,6 +143,13 @@ pub enum ControlRequest {
     /// Executes `RecoverGroup` for a caller whose latest recovery of that group returned this
     /// `term`. A log that precedes it may lack commits, although no reachable node knows of them.
     WithKnownTerm(u64, Box<ControlRequest>),
+    /// Changes the checkpoint mode of a quantity in every region. Returns `Quantity`.
+    SetCheckpointMode {
+        /// The quantity's name.
+        quantity: String,
+        /// The new mode.
+        mode: CheckpointMode,
+    },
 }
 
 /// Anything that the control plane serves.
@@ -189,6 +196,7 @@ impl ControlRequest {
                 | Self::SetMemberState { .. }
                 | Self::MoveRegion { .. }
                 | Self::AddQuantity { .. }
+                | Self::SetCheckpointMode { .. }
                 | Self::CreateToken(_)
                 | Self::RevokeToken(_)
                 | Self::ListOutdatedNodes(_)

@@ -74,6 +74,7 @@ impl Request {
                 request @ (ControlRequest::SetMemberState { .. }
                 | ControlRequest::MoveRegion { .. }
                 | ControlRequest::AddQuantity { .. }
+                | ControlRequest::SetCheckpointMode { .. }
                 | ControlRequest::CreateToken(_)
                 | ControlRequest::RevokeToken(_)),
             ) => Self::Control(ControlRequest::Keyed(create_key(), request.into())),

@@ -77,7 +77,7 @@ pub struct WorldPlan {
     pub definition: WorldDefinition,
     /// The number of nodes that must have joined before regions are placed.
     pub node_count: u32,
-    /// Each region's first leader, indexed by region ID. If empty, nodes get consecutive blocks.
+    /// Each region's first leader, indexed by region ID. If empty, the directory chooses.
     pub initial_leaders: Vec<NodeId>,
     /// A checksum of the input. An interrupted creation resumes only with the same value.
     pub input_checksum: u64,
@@ -176,6 +176,8 @@ pub(crate) enum PageKey {
     Shards,
     Removals,
     Moves,
+    /// It has no contents. Its version is the revision of the checkpoint modes, which are in `World`.
+    CheckpointModes,
 }
 
 impl ClusterView {
@@ -197,6 +199,12 @@ impl ClusterView {
             .cloned()
             .zip(bounds.copied())
             .collect()
+    }
+
+    /// Returns the directory's log index of the latest change of a checkpoint mode, or 0.
+    pub(crate) fn get_checkpoint_mode_revision(&self) -> u64 {
+        let version = self.page_versions.get(&PageKey::CheckpointModes);
+        version.map_or(0, |version| version.index)
     }
 
     /// Returns whether `region` exists or has been removed.

@@ -42,6 +42,7 @@ impl PageKey {
             Self::Tokens => (1, 2),
             Self::Shards => (1, 3),
             Self::Moves => (1, 4),
+            Self::CheckpointModes => (1, 8),
             // Pages are loaded in the order of these keys.
             Self::Removals => (3, PAGE_VALUE_KEYS.start - 1),
             Self::Members(page_index) => (2, page_index),
@@ -131,6 +132,7 @@ impl ClusterView {
         match key {
             PageKey::Header => encode_value(&(&self.directory_nodes, &self.term_ends)),
             PageKey::World => encode_value(&self.world),
+            PageKey::CheckpointModes => Bytes::new(),
             PageKey::Tokens => encode_value(&self.tokens),
             PageKey::Shards => encode_value(&self.shards),
             PageKey::Moves => encode_value(&self.move_sources),
@@ -169,6 +171,7 @@ impl ClusterView {
                 (self.directory_nodes, self.term_ends) = postcard::from_bytes(contents)?
             }
             PageKey::World => self.world = postcard::from_bytes(contents)?,
+            PageKey::CheckpointModes => {}
             PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
             PageKey::Shards => self.shards = postcard::from_bytes(contents)?,
             PageKey::Moves => self.move_sources = postcard::from_bytes(contents)?,

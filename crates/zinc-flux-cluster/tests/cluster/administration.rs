@@ -116,6 +116,45 @@ fn adds_a_quantity_while_regions_are_unreachable() {
 }
 
 #[test]
+fn checkpoint_mode_reaches_every_replica_despite_a_partition() {
+    use zinc_flux_ledger::CheckpointMode::{Covered, Exact};
+    let mut cluster = start_world(6, 6);
+    let build_request = |quantity: &str, mode| ControlRequest::SetCheckpointMode {
+        quantity: quantity.to_owned(),
+        mode,
+    };
+    let count_replicas = |cluster: &mut TestCluster, mode| {
+        let replicas = (0..6).flat_map(|node| (0..6).map(move |id| (node, RegionId(id))));
+        let has_mode = |&(node, region): &(u32, RegionId)| {
+            let state = cluster.get_core(node).get_region_state(region);
+            state.is_some_and(|state| state.get_quantities()[0].checkpoint_mode == mode)
+        };
+        replicas.filter(has_mode).count()
+    };
+    // The partitioned regions keep the first mode, and miss the second change entirely.
+    for (partition_index, mode, expected_count, covered_count) in [
+        (0, Covered, 0, 18),
+        (1, Exact, 3, 9),
+        (1, Covered, 3, 18),
+        (0, Exact, 0, 0),
+    ] {
+        for node in 3..6 {
+            cluster.nodes[node].partition_index = partition_index;
+        }
+        cluster.wait_until(10, |cluster| {
+            let response = cluster.execute_control(1, build_request("ore", mode)).unwrap();
+            matches!(response, ControlResponse::Quantity { pending_region_count, .. } if pending_region_count == expected_count)
+                && count_replicas(cluster, Covered) == covered_count
+        });
+    }
+    assert!(matches!(
+        cluster.expect_refusal(1, build_request("gold", Covered)),
+        ControlError::Invalid(_)
+    ));
+    cluster.assert_balanced(5);
+}
+
+#[test]
 fn tokens_reach_every_node_and_survive_a_restart_without_the_directory() {
     let mut cluster = start_world(4, 4);
     let token = TokenRecord {

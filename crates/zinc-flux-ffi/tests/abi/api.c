@@ -100,6 +100,11 @@ static ZfNode* test_start_and_creation(const char* data_dir) {
   CHECK_OK(zf_node_check_running(node));
   CHECK_OK(zf_node_set_region_ready(node, 0, true));
   CHECK_OK(zf_node_reload_certificates(node));
+  uint32_t pending_count = 0;
+  CHECK_FAILURE(zf_node_set_checkpoint_mode(node, "ore", 2, &pending_count), INVALID_ARGUMENT, "mode 2");
+  CHECK_FAILURE(zf_node_set_checkpoint_mode(node, "tin", 0, &pending_count), REFUSED, "tin");
+  CHECK_OK(zf_node_set_checkpoint_mode(node, "ore", ZF_CHECKPOINT_MODE_COVERED, &pending_count));
+  CHECK(pending_count == 2);
   CHECK_FAILURE(zf_node_take_frame_shift(NULL, NULL), INVALID_ARGUMENT, "node is NULL");
   CHECK_FAILURE(zf_node_resign_region(NULL, 0), INVALID_ARGUMENT, "node is NULL");
   return node;
@@ -161,6 +166,9 @@ static void test_interior_writes(const ZfNode* node) {
   CHECK_OK(zf_tick_apply_deferred_sources(tick, kOre, "rain", 1, (uint64_t[]){7, 2}, 2));
   CHECK(has_cells(tick, (uint64_t[]){30, 307, 297, 400}));
   CHECK_OK(zf_tick_apply_deferred_sinks(tick, kOre, "evaporation", 1, (uint64_t[]){7, 2}, 2));
+  CHECK_OK(zf_tick_apply_rewindable_sources(tick, kOre, "sunlight", 0, (uint64_t[]){4}, 1));
+  CHECK(has_cells(tick, (uint64_t[]){34, 300, 295, 400}));
+  CHECK_OK(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, (uint64_t[]){4}, 1));
   CHECK(has_cells(tick, (uint64_t[]){30, 300, 295, 400}));
   commit_tick(node, tick);
 }
@@ -309,7 +317,7 @@ static void test_audit(const ZfNode* node) {
   ZfAudit audit;
   CHECK_OK(zf_node_run_audit(node, &ore, 1, &audit));
   CHECK(audit.verdict == ZF_VERDICT_BALANCED && audit.quantity_count == 1);
-  CHECK(ore.initial.low == 1010 && ore.sources.low == 42 && ore.sinks.low == 15);
+  CHECK(ore.initial.low == 1010 && ore.sources.low == 46 && ore.sinks.low == 19);
   CHECK(ore.cells.low == 1028 && ore.accounts.low == 9 && ore.escrow.low == 0);
 }
 

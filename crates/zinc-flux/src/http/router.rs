@@ -109,6 +109,7 @@ fn list_admin_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(world::get_definition))
         .routes(routes!(world::add_quantity))
+        .routes(routes!(world::set_checkpoint_mode))
         .routes(routes!(audits::read_cut_snapshot))
         .routes(routes!(admin::set_node_state))
         .routes(routes!(admin::check_restart))

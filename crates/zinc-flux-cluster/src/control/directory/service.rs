@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
 use zinc_flux_ledger::world::TopologyError;
-use zinc_flux_ledger::{CommandKey, HistoryContext, QuantityId, RegionId, Removal};
+use zinc_flux_ledger::{
+    CommandKey, HistoryContext, QuantityDefinition, QuantityId, RegionId, Removal,
+};
 use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::FORMAT_VERSION;
 
@@ -285,6 +287,9 @@ impl DirectoryLeader {
                 self.quantities
                     .plan_addition(state, definition, escrow_bound)
             }
+            ControlRequest::SetCheckpointMode { quantity, mode } => {
+                Ok(DirectoryCommand::SetCheckpointMode(quantity, mode))
+            }
             ControlRequest::CreateToken(token) => Ok(DirectoryCommand::CreateToken(token)),
             ControlRequest::RevokeToken(name) => Ok(DirectoryCommand::RevokeToken(name)),
             _ => Err(ControlError::Invalid(
@@ -447,16 +452,24 @@ impl DirectoryLeader {
                     is_complete: observations.is_settled_on(GroupId(region.0), nodes),
                 }
             }
-            Public(ControlRequest::AddQuantity { definition, .. }) => {
+            Public(
+                ControlRequest::AddQuantity {
+                    definition: QuantityDefinition { name, .. },
+                    ..
+                }
+                | ControlRequest::SetCheckpointMode { quantity: name, .. },
+            ) => {
                 let id = view
                     .get_quantities()
                     .iter()
-                    .take_while(|quantity| quantity.name != definition.name)
+                    .take_while(|quantity| quantity.name != *name)
                     .count() as u16;
                 let pending_groups = region_groups.filter(|&(group, _)| {
-                    observations
-                        .get_region_status(group)
-                        .is_none_or(|status| status.quantity_count <= id)
+                    observations.get_region_status(group).is_none_or(|status| {
+                        status.quantity_count <= id
+                            || status.checkpoint_mode_revision
+                                < Some(view.get_checkpoint_mode_revision())
+                    })
                 });
                 ControlResponse::Quantity {
                     id: QuantityId(id),

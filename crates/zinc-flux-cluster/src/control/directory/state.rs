@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
 use zinc_flux_ledger::world::{WorldDefinition, WorldError, WorldTopology};
-use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
+use zinc_flux_ledger::{CheckpointMode, QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::request_keys::{RequestKey, RequestKeys};
@@ -128,6 +128,7 @@ pub(super) enum DirectoryCommand {
     InheritTokens(Vec<TokenRecord>),
     /// Adds the draining and removed members of a salvaged world, once its creation has begun.
     InheritMembers(std::collections::BTreeMap<NodeId, Member>),
+    SetCheckpointMode(String, CheckpointMode),
 }
 
 impl DirectoryCommand {
@@ -280,6 +281,9 @@ impl DirectoryState {
             }),
             DirectoryCommand::ConfirmQuantities => {
                 self.changes.recovery.quantity_recovery_count = count_lossy_recoveries(version.term)
+            }
+            DirectoryCommand::SetCheckpointMode(quantity, mode) => {
+                self.set_checkpoint_mode(version, &quantity, mode)?
             }
             DirectoryCommand::SetInitialTotals(totals) => {
                 self.initial_totals.get_or_insert(totals);
@@ -550,6 +554,25 @@ impl DirectoryState {
             (world.quantities, world.escrow_bounds) =
                 (definition.quantities, definition.escrow_bounds);
         });
+        Ok(())
+    }
+
+    fn set_checkpoint_mode(
+        &mut self,
+        version: LogId,
+        name: &str,
+        mode: CheckpointMode,
+    ) -> Result<(), ControlError> {
+        self.view.require_running()?;
+        let quantities = self.view.get_quantities();
+        let index = (quantities.iter().position(|quantity| quantity.name == name))
+            .ok_or_else(|| ControlError::Invalid(format!("quantity {name:?} is not registered")))?;
+        if quantities[index].checkpoint_mode != mode {
+            self.update_world(version, |world| {
+                world.quantities[index].checkpoint_mode = mode
+            });
+            self.view.mark_changed(PageKey::CheckpointModes, version);
+        }
         Ok(())
     }
 

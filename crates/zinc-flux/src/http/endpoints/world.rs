@@ -7,8 +7,8 @@ use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    CreationProgress, InheritedAccess, NodeState, Quantity, QuantityProgress, RestorePlan, World,
-    WorldPlan,
+    CheckpointModeRequest, CreationProgress, InheritedAccess, NodeState, Quantity,
+    QuantityProgress, RestorePlan, World, WorldPlan,
 };
 use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSummary};
 use zinc_flux_ledger::world::WorldDefinition;
@@ -189,11 +189,29 @@ pub async fn add_quantity(
         },
         escrow_bound: quantity.escrow_bound.0,
     };
+    encode_quantity_progress(query.change_directory(&session, request).await?)
+}
+
+/// Changes a quantity's checkpoint mode. Repeat the request with new keys to follow its progress.
+#[utoipa::path(put, path = "/v1/quantities/checkpoint-mode",
+    request_body = CheckpointModeRequest, params(KeyQuery),
+    responses((status = OK, body = QuantityProgress)))]
+pub async fn set_checkpoint_mode(
+    Extension(session): Extension<Session>,
+    Query(query): Query<KeyQuery>,
+    JsonBody(body): JsonBody<CheckpointModeRequest>,
+) -> JsonResult<QuantityProgress> {
+    let (quantity, mode) = (body.quantity, body.checkpoint_mode);
+    let request = ControlRequest::SetCheckpointMode { quantity, mode };
+    encode_quantity_progress(query.change_directory(&session, request).await?)
+}
+
+fn encode_quantity_progress(response: ControlResponse) -> JsonResult<QuantityProgress> {
     expect_response!(
         ControlResponse::Quantity {
             id,
             pending_region_count
-        } = query.change_directory(&session, request).await?
+        } = response
     );
     Ok(Json(QuantityProgress {
         id: id.0,
