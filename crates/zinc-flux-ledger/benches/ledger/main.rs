@@ -1,6 +1,7 @@
 //! Microbenchmarks of the ledger on one core: `cargo bench -p zinc-flux-ledger -- [NAME]...`.
 
 mod cluster;
+mod commands;
 mod physics;
 
 use std::hint::black_box;
@@ -309,5 +310,8 @@ fn main() {
     }
     if is_selected("commands") {
         measure_commands();
+    }
+    if is_selected("crowd") {
+        commands::measure_crowded_region();
     }
 }
