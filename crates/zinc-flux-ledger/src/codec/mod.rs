@@ -180,8 +180,38 @@ pub(crate) fn write_integer(value: u64, output: &mut Vec<u8>) {
 }
 
 /// Appends the postcard encoding of `value`.
+#[inline]
 pub(crate) fn write_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("ledger types always serialize into a Vec");
+    postcard::serialize_with_flavor(value, Appender(output))
+        .expect("ledger types always serialize into a Vec");
+}
+
+/// Most writes are integers of up to three bytes, which need no call of `memcpy`.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend([first, second]),
+            [first, second, third] => self.0.extend([first, second, third]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns a well-distributed hash of `value` (SplitMix64). Stored worlds depend on its results.

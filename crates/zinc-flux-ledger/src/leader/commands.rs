@@ -220,7 +220,10 @@ impl RegionLeader {
             }
         };
         let tick = self.logged.tick;
-        let undo = self.logged.keys.insert(key, fingerprint, tick, &outcome);
+        let undo = self
+            .logged
+            .keys
+            .insert(key, fingerprint, tick, &outcome, true);
         self.undo_log.push(Undo::Command(undo));
         let buffers = &mut self.command_buffers;
         // These are the fields of a `FeedEntry`.

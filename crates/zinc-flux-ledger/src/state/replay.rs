@@ -39,7 +39,8 @@ impl RegionState {
             let (sequence, _unix_time_ms, tick, key): (u64, u64, u64, CommandKey) =
                 reader.read_value()?;
             let outputs = Vec::new();
-            (self.keys).apply_result(key, fingerprint, tick, &CommandOutcome::Applied { outputs });
+            let outcome = CommandOutcome::Applied { outputs };
+            (self.keys).insert(key, fingerprint, tick, &outcome, format_version > 3);
             self.command_count = sequence;
             Vec::new()
         };

@@ -517,3 +517,84 @@ fn a_full_table_from_before_the_upgrade_accepts_reads_and_retains_its_last_keys_
     timed.assert_expired(&backdated_read);
     assert!(timed.region.state.encode_snapshot().len() < MAX_OUTCOME_BYTES);
 }
+
+/// Returns a command whose key has `key_bits`, and whose fingerprint differs for each `amount`.
+fn build_move(elapsed_ms: u64, key_bits: u128, amount: u64) -> Command {
+    let operation = Operation::Move {
+        from: Location::Cell(0),
+        to: Location::Cell(0),
+        quantity: ORE,
+        amount,
+    };
+    Command {
+        key: CommandKey::new(UNIX_TIME_MS + elapsed_ms, key_bits),
+        ..build_command(0, &[operation])
+    }
+}
+
+#[test]
+fn consecutive_keys_keep_their_results_through_rollbacks_and_snapshots() {
+    for seed in 0..20 {
+        let (mut timed, mut random) = (TimedRegion::new(), fastrand::Rng::with_seed(seed));
+        let (mut replies, mut key_bits) = (Vec::new(), 0);
+        for _ in 0..1500 {
+            key_bits += if random.u8(..20) == 0 { 2 } else { 1 };
+            // A large amount is refused, which ends a run.
+            let amount = if random.u8(..30) == 0 {
+                u64::MAX
+            } else {
+                random.u64(..100)
+            };
+            let command = build_move(0, key_bits, amount);
+            match random.u8(..100) {
+                0 => timed.reload_snapshot(),
+                1 => timed.region.commit_tick(|_| ()),
+                2..=6 => timed.region.run_and_roll_back_tick(|tick| {
+                    for offset in 0..random.u128(1..4) {
+                        let command = build_move(0, key_bits + offset, 100);
+                        tick.execute_command(&command, UNIX_TIME_MS).unwrap();
+                    }
+                }),
+                _ => {}
+            }
+            let reply = timed.execute_command(&command).unwrap();
+            assert!(!reply.is_duplicate, "seed {seed}");
+            replies.push((command, reply));
+        }
+        for _ in 0..2 {
+            for (command, reply) in &replies {
+                let retry = timed.execute_command(command).unwrap();
+                assert!(retry.is_duplicate, "seed {seed}");
+                assert_eq!((&retry.outcome, retry.tick), (&reply.outcome, reply.tick));
+                let (other, key) = (build_move(0, 0, 101), command.key);
+                assert_eq!(
+                    timed.execute_command(&Command { key, ..other }),
+                    Err(CommandError::KeyReused { key })
+                );
+            }
+            timed.reload_snapshot();
+        }
+    }
+}
+
+#[test]
+fn consecutive_keys_take_five_bytes_each_and_the_last_ones_outlast_their_bucket() {
+    const KEY_COUNT: usize = 2 * MAX_KEY_COUNT;
+    let mut timed = TimedRegion::new();
+    for index in 0..KEY_COUNT {
+        timed
+            .execute_command(&build_move(0, index as u128, 1))
+            .unwrap();
+        if index % 1000 == 0 {
+            timed.region.commit_all();
+        }
+    }
+    timed.reload_snapshot();
+    assert!(timed.region.state.encode_snapshot().len() < MAX_FEED_BYTES + 5 * KEY_COUNT);
+    timed.run_load(20 * SECOND_MS, 1_000_000, 0, &write_nothing());
+    timed.assert_expired(&build_move(0, 0, 1));
+    timed.assert_expired(&build_move(0, (KEY_COUNT - MIN_KEY_COUNT - 1) as u128, 1));
+    for index in KEY_COUNT - MIN_KEY_COUNT + 20..KEY_COUNT {
+        timed.assert_retained(&build_move(0, index as u128, 1));
+    }
+}

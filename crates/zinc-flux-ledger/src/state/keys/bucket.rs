@@ -1,6 +1,6 @@
 //! The results of the commands whose keys are dated within one interval, in order of execution.
 //!
-//! Invariant: `rows` consists of exactly `key_count` whole rows. A replica only appends to it; the
+//! Invariant: `rows` consists of whole rows with exactly `key_count` keys. A replica only appends to it; the
 //! hash index is built by lookups, which only a leader makes.
 
 use std::sync::Arc;
@@ -10,13 +10,13 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::{DecodeError, Reader, check_field, write_integer, write_value};
+use super::row::{
+    MIN_ROW_BYTES, Row, SUFFIX_BITS, extend_run, get_block, get_suffix, read_suffix,
+    update_body_length,
+};
+use crate::codec::{DecodeError, Reader, check_field, write_value};
 use crate::{CommandKey, CommandOutcome, OperationOutput, StateEntry};
 
-/// A row omits the leading bytes of its key, which equal the bucket's ID.
-const ID_BYTES: usize = 5;
-const SUFFIX_BYTES: usize = 16 - ID_BYTES;
-const SUFFIX_BITS: usize = 8 * SUFFIX_BYTES;
 /// Only read values make an encoded outcome larger than this.
 const MAX_SMALL_OUTCOME_BYTES: usize = 2 << 10;
 /// The size of a row without its outcome is below this.
@@ -43,8 +43,8 @@ impl BucketId {
     }
 }
 
-fn get_suffix(key: CommandKey) -> [u8; SUFFIX_BYTES] {
-    *(key.0.to_be_bytes().last_chunk()).expect("SUFFIX_BYTES is below 16")
+fn hash_block(suffix: u128) -> u64 {
+    xxh3_64(&get_block(suffix).to_le_bytes())
 }
 
 /// What a retry needs of a command.
@@ -62,30 +62,10 @@ pub(crate) enum StoredOutcome {
     WithoutValues(CommandOutcome),
 }
 
-/// Reads the key suffix, the fingerprint, the tick and the encoded outcome, which is empty for an
-/// applied command without outputs.
-fn read_row<'a>(
-    reader: &mut Reader<'a>,
-    first_tick: u64,
-) -> Result<(&'a [u8], StoredResult<&'a [u8]>), DecodeError> {
-    let suffix = reader.read_bytes(SUFFIX_BYTES as u64)?;
-    let fingerprint = u32::from_le_bytes(reader.read_value()?);
-    let tick = first_tick.wrapping_add(reader.read_integer()?);
-    let outcome_length = reader.read_integer()?;
-    let result = StoredResult {
-        fingerprint,
-        tick,
-        outcome: reader.read_bytes(outcome_length)?,
-    };
-    Ok((suffix, result))
-}
-
-fn write_row(suffix: &[u8], result: StoredResult<&[u8]>, first_tick: u64, rows: &mut Vec<u8>) {
-    rows.extend_from_slice(suffix);
-    rows.extend_from_slice(&result.fingerprint.to_le_bytes());
-    write_integer(result.tick.wrapping_sub(first_tick), rows);
-    write_integer(result.outcome.len() as u64, rows);
-    rows.extend_from_slice(result.outcome);
+/// What [`Bucket::push_key`] has changed.
+pub(super) struct RowUndo {
+    pub usage: Usage,
+    previous_row_offset: Option<u32>,
 }
 
 /// The amounts that count against the key table's limits.
@@ -125,7 +105,9 @@ pub(super) struct Bucket {
         deserialize_with = "deserialize_rows"
     )]
     rows: Arc<Vec<u8>>,
-    /// The offsets of the rows in `rows[..indexed_bytes]`.
+    #[serde(skip)]
+    last_row_offset: Option<u32>,
+    /// The offsets of the rows in `rows[..indexed_bytes]`, by the blocks of their keys.
     #[serde(skip)]
     index: HashTable<u32>,
     #[serde(skip)]
@@ -153,6 +135,7 @@ impl Bucket {
             usage: Usage::default(),
             first_tick,
             rows: Arc::default(),
+            last_row_offset: None,
             index: HashTable::new(),
             indexed_bytes: 0,
             is_trimmed: false,
@@ -160,34 +143,43 @@ impl Bucket {
         }
     }
 
-    /// Iterates over the offset and the key suffix of each row from `start_offset` on.
-    fn list_rows(rows: &[u8], start_offset: usize) -> impl Iterator<Item = (usize, &[u8])> {
+    /// Iterates over the offset and the contents of each row from `start_offset` on.
+    fn list_rows(rows: &[u8], start_offset: usize) -> impl Iterator<Item = (u32, Row<'_>)> {
         let mut reader = Reader::new(&rows[start_offset..]);
         std::iter::from_fn(move || {
-            let (suffix, _) = read_row(&mut reader, 0).ok()?;
-            Some((suffix.as_ptr().addr() - rows.as_ptr().addr(), suffix))
+            let offset = rows.len() - reader.get_remainder().len();
+            Some((offset as u32, Row::read(&mut reader).ok()?))
         })
+    }
+
+    #[inline]
+    fn get_row(&self, offset: u32) -> Row<'_> {
+        Row::read(&mut Reader::new(&self.rows[offset as usize..])).expect("the rows are whole")
+    }
+
+    #[inline]
+    fn update_index(&mut self) {
+        let rows = self.rows.as_slice();
+        if self.indexed_bytes < rows.len() {
+            let hash_row = |&offset: &u32| hash_block(read_suffix(&rows[offset as usize..]));
+            (self.index).reserve((rows.len() - self.indexed_bytes) / MIN_ROW_BYTES, hash_row);
+            for (offset, row) in Self::list_rows(rows, self.indexed_bytes) {
+                (self.index).insert_unique(hash_block(row.suffix), offset, hash_row);
+            }
+            self.indexed_bytes = rows.len();
+        }
     }
 
     /// Returns the result of `key`. Its outcome is `None` if the stored bytes are damaged.
     pub fn find_result(&mut self, key: CommandKey) -> Option<StoredResult<Option<StoredOutcome>>> {
-        let rows = self.rows.as_slice();
-        let get_stored_suffix = |&offset: &u32| &rows[offset as usize..][..SUFFIX_BYTES];
-        let hash_row = |offset: &u32| xxh3_64(get_stored_suffix(offset));
-        (self.index).reserve(self.usage.key_count - self.index.len(), hash_row);
-        for (offset, suffix) in Self::list_rows(rows, self.indexed_bytes) {
-            (self.index).insert_unique(xxh3_64(suffix), offset as u32, hash_row);
-        }
-        self.indexed_bytes = rows.len();
-
+        self.update_index();
         let suffix = get_suffix(key);
-        let is_match = |offset: &u32| get_stored_suffix(offset) == suffix;
-        let offset = *self.index.find(xxh3_64(&suffix), is_match)? as usize;
-        let (_, result) = read_row(&mut Reader::new(&rows[offset..]), self.first_tick).ok()?;
+        let row = (self.index.iter_hash(hash_block(suffix)))
+            .find_map(|&offset| self.get_row(offset).select_key(suffix))?;
         Some(StoredResult {
-            fingerprint: result.fingerprint,
-            tick: result.tick,
-            outcome: match result.outcome {
+            fingerprint: row.fingerprint,
+            tick: self.first_tick.wrapping_add(row.tick_offset),
+            outcome: match row.body {
                 [] => Some(StoredOutcome::Complete(CommandOutcome::Applied {
                     outputs: Vec::new(),
                 })),
@@ -201,37 +193,64 @@ impl Bucket {
         })
     }
 
-    /// Appends a row, and returns what it adds to `usage`.
-    pub fn push_row(&mut self, key: CommandKey, result: StoredResult<&CommandOutcome>) -> Usage {
+    /// Appends a row for `key`, or with `may_extend_run` adds it to the last one if it can.
+    pub fn push_key(
+        &mut self,
+        key: CommandKey,
+        result: StoredResult<&CommandOutcome>,
+        may_extend_run: bool,
+    ) -> RowUndo {
         self.is_trimmed = false;
-        let rows = Arc::make_mut(&mut self.rows);
-        let start_offset = rows.len();
+        let (start_offset, previous_row_offset) = (self.rows.len(), self.last_row_offset);
         let key_range = self.key_range.or((start_offset == 0).then_some((key, key)));
         self.key_range = key_range.map(|(first, last)| (first.min(key), last.max(key)));
         let mut outcome_bytes = Vec::new();
         if !matches!(result.outcome, CommandOutcome::Applied { outputs } if outputs.is_empty()) {
             write_value(result.outcome, &mut outcome_bytes);
         }
-        let encoded_result = StoredResult {
+        let row = Row {
+            suffix: get_suffix(key),
             fingerprint: result.fingerprint,
-            tick: result.tick,
-            outcome: outcome_bytes.as_slice(),
+            tick_offset: result.tick.wrapping_sub(self.first_tick),
+            body: &outcome_bytes,
         };
-        write_row(&get_suffix(key), encoded_result, self.first_tick, rows);
+        let run_body_length = (previous_row_offset.map(|offset| self.get_row(offset)))
+            .filter(|last_row| may_extend_run && last_row.is_continued_by(&row))
+            .map(|last_row| last_row.body.len());
+        let rows = Arc::make_mut(&mut self.rows);
+        if let Some(body_length) = run_body_length {
+            extend_run(rows, body_length, row.fingerprint);
+            if self.indexed_bytes == start_offset {
+                self.indexed_bytes = rows.len();
+            }
+        } else {
+            row.write(rows);
+            self.last_row_offset = Some(start_offset as u32);
+        }
         let usage = Usage {
             key_count: 1,
             byte_count: rows.len() - start_offset,
             read_byte_count: count_read_bytes(result.outcome),
         };
         self.usage += usage;
-        usage
+        RowUndo {
+            usage,
+            previous_row_offset,
+        }
     }
 
-    /// Removes the last row, for which `push_row` returned `usage`.
-    pub fn pop_row(&mut self, usage: Usage) {
-        self.usage -= usage;
-        self.key_range = None;
-        Arc::make_mut(&mut self.rows).truncate(self.usage.byte_count);
+    /// Removes the last key, for which `push_key` returned `undo`.
+    pub fn pop_key(&mut self, undo: &RowUndo) {
+        let run_body_offset = (self.last_row_offset)
+            .filter(|&offset| Some(offset) == undo.previous_row_offset)
+            .map(|offset| self.rows.len() - self.get_row(offset).body.len());
+        self.usage -= undo.usage;
+        (self.key_range, self.last_row_offset) = (None, undo.previous_row_offset);
+        let rows = Arc::make_mut(&mut self.rows);
+        rows.truncate(self.usage.byte_count);
+        if let Some(body_offset) = run_body_offset {
+            update_body_length(rows, body_offset);
+        }
         if self.indexed_bytes > self.usage.byte_count {
             (self.index, self.indexed_bytes) = Default::default();
         }
@@ -252,44 +271,44 @@ impl Bucket {
     }
 
     /// Replaces each read value of the outcomes above `MAX_SMALL_OUTCOME_BYTES` with the result of
-    /// `replace_value`, which also receives the number of later rows.
+    /// `replace_value`, which also receives the number of later keys.
     pub fn drop_large_outcomes(&mut self, mut replace_value: impl FnMut(usize, Bytes) -> Bytes) {
         self.is_trimmed = true;
-        let (mut reader, mut rows) = (Reader::new(&self.rows), Vec::new());
-        let mut later_row_count = self.usage.key_count;
-        while let Ok((suffix, mut result)) = read_row(&mut reader, self.first_tick) {
-            later_row_count -= 1;
+        let (mut rows, mut later_key_count) = (Vec::new(), self.usage.key_count);
+        for (_, mut row) in Self::list_rows(&self.rows, 0) {
+            later_key_count -= row.count_keys();
             let mut trimmed_outcome;
-            if result.outcome.len() > MAX_SMALL_OUTCOME_BYTES
-                && let Ok(mut outcome) = postcard::from_bytes(result.outcome)
+            if row.body.len() > MAX_SMALL_OUTCOME_BYTES
+                && let Ok(mut outcome) = postcard::from_bytes(row.body)
             {
                 let read_bytes = count_read_bytes(&outcome);
                 self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
                 for (_, entry) in list_read_entries(&mut outcome) {
-                    entry.value = replace_value(later_row_count, std::mem::take(&mut entry.value));
+                    entry.value = replace_value(later_key_count, std::mem::take(&mut entry.value));
                 }
                 trimmed_outcome = vec![DROPPED_VALUES_PREFIX];
                 write_value(&outcome, &mut trimmed_outcome);
-                result.outcome = &trimmed_outcome;
+                row.body = &trimmed_outcome;
             }
-            write_row(suffix, result, self.first_tick, &mut rows);
+            self.last_row_offset = Some(rows.len() as u32);
+            row.write(&mut rows);
         }
         (self.usage.byte_count, self.rows) = (rows.len(), Arc::new(rows));
         self.release_memory();
     }
 
-    /// Removes all rows but the last `key_count`.
-    pub fn retain_last_rows(&mut self, key_count: usize) {
-        self.key_range = None;
-        let mut reader = Reader::new(&self.rows);
+    /// Removes all keys but the last `key_count`.
+    pub fn retain_last_keys(&mut self, key_count: usize) {
+        (self.key_range, self.last_row_offset) = (None, None);
         let mut rows = Vec::new();
-        while let Ok((suffix, result)) = read_row(&mut reader, self.first_tick) {
+        for row in Self::list_rows(&self.rows, 0).flat_map(|(_, row)| row.split_keys()) {
             if self.usage.key_count <= key_count {
-                write_row(suffix, result, self.first_tick, &mut rows);
+                self.last_row_offset = Some(rows.len() as u32);
+                row.write(&mut rows);
                 continue;
             }
-            let read_bytes = postcard::from_bytes(result.outcome)
-                .map_or(0, |outcome| count_read_bytes(&outcome));
+            let read_bytes =
+                postcard::from_bytes(row.body).map_or(0, |outcome| count_read_bytes(&outcome));
             self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
             self.usage.key_count -= 1;
         }
@@ -307,25 +326,25 @@ impl Bucket {
 
     /// Returns the smallest and the greatest key.
     pub fn find_key_range(&self, id: BucketId) -> Option<(CommandKey, CommandKey)> {
-        let keys = Self::list_rows(&self.rows, 0).map(|(_, suffix)| {
-            let mut bytes = (u128::from(id.0) << SUFFIX_BITS).to_be_bytes();
-            bytes[ID_BYTES..].copy_from_slice(suffix);
-            CommandKey(u128::from_be_bytes(bytes))
-        });
+        let build_key = |suffix| CommandKey(u128::from(id.0) << SUFFIX_BITS | suffix);
         self.key_range.or_else(|| {
-            (keys.map(|key| (key, key)))
-                .reduce(|(first, last), (key, _)| (first.min(key), last.max(key)))
+            Self::list_rows(&self.rows, 0)
+                .map(|(_, row)| (build_key(row.suffix), build_key(row.get_last_suffix())))
+                .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
         })
     }
 
-    /// Checks the invariant of a decoded bucket.
-    pub fn check_rows(&self) -> Result<(), DecodeError> {
-        let (mut reader, mut row_count) = (Reader::new(&self.rows), 0);
+    /// Checks the invariant of a decoded bucket, and completes it.
+    pub fn finish_decoding(&mut self) -> Result<(), DecodeError> {
+        let (mut reader, mut key_count) = (Reader::new(&self.rows), 0);
         while !reader.is_empty() {
-            read_row(&mut reader, 0)?;
-            row_count += 1;
+            let offset = self.rows.len() - reader.get_remainder().len();
+            let row = Row::read(&mut reader)?;
+            check_field(row.is_valid(), "run at offset", offset)?;
+            key_count += row.count_keys();
+            self.last_row_offset = Some(offset as u32);
         }
-        let is_valid = row_count == self.usage.key_count
+        let is_valid = key_count == self.usage.key_count
             && self.rows.len() == self.usage.byte_count
             && self.usage.read_byte_count <= self.usage.byte_count;
         check_field(is_valid, "key count or size", self.usage.key_count)

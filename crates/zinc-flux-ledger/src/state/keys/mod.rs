@@ -8,10 +8,11 @@ mod bucket;
 mod expired;
 mod format_1;
 mod recent;
+mod row;
 
 use std::collections::BTreeMap;
 
-use bucket::{Bucket, BucketId, StoredOutcome, StoredResult, Usage, list_read_entries};
+use bucket::{Bucket, BucketId, RowUndo, StoredOutcome, StoredResult, Usage, list_read_entries};
 use bytes::Bytes;
 use expired::ExpiredKeys;
 use format_1::Format1Keys;
@@ -49,7 +50,7 @@ pub(crate) struct KeyClock {
 /// What an insertion changed.
 pub(crate) struct KeyUndo {
     bucket_id: BucketId,
-    usage: Usage,
+    row: RowUndo,
     insertion_time_ms: Option<u64>,
     was_undated: bool,
     displaced_id: Option<BucketId>,
@@ -247,13 +248,15 @@ impl KeyTable {
         Err(CommandError::KeyTableFull { max_bytes })
     }
 
-    /// Stores the result of a new key.
+    /// Stores the result of a new key. Only commands since format 4 set `may_extend_run`, because
+    /// the size of the table decides what it evicts.
     pub fn insert(
         &mut self,
         key: CommandKey,
         fingerprint: u64,
         tick: u64,
         outcome: &CommandOutcome,
+        may_extend_run: bool,
     ) -> KeyUndo {
         let bucket_id = BucketId::from_key(key);
         let bucket = (self.buckets.entry(bucket_id)).or_insert_with(|| Bucket::new(tick));
@@ -267,11 +270,11 @@ impl KeyTable {
             tick,
             outcome,
         };
-        let usage = bucket.push_row(key, result);
-        self.usage += usage;
+        let row = bucket.push_key(key, result, may_extend_run);
+        self.usage += row.usage;
         KeyUndo {
             bucket_id,
-            usage,
+            row,
             insertion_time_ms,
             was_undated,
             displaced_id: (self.mode.get_recent_keys_mut())
@@ -283,9 +286,9 @@ impl KeyTable {
     pub fn revert_insertion(&mut self, undo: KeyUndo) {
         let bucket =
             (self.buckets.get_mut(&undo.bucket_id)).expect("no key is evicted after a savepoint");
-        bucket.pop_row(undo.usage);
+        bucket.pop_key(&undo.row);
         bucket.insertion_time_ms = undo.insertion_time_ms;
-        self.usage -= undo.usage;
+        self.usage -= undo.row.usage;
         if bucket.usage.key_count == 0 {
             self.buckets.remove(&undo.bucket_id);
         }
@@ -380,7 +383,7 @@ impl KeyTable {
             self.expired_keys.insert_range(first, last);
             // A lookup finds a retained row before it consults the expired range.
             if retained_count > 0 {
-                bucket.retain_last_rows(retained_count);
+                bucket.retain_last_keys(retained_count);
                 self.usage += bucket.usage;
                 self.buckets.insert(bucket_id, bucket);
             }
@@ -502,8 +505,8 @@ impl KeyTable {
     /// Completes a table that has just been deserialized.
     pub fn validate_and_recount(&mut self) -> Result<(), DecodeError> {
         check_field(self.expired_keys.is_sorted(), "expired key order", 0)?;
-        for (&bucket_id, bucket) in &self.buckets {
-            bucket.check_rows()?;
+        for (&bucket_id, bucket) in &mut self.buckets {
+            bucket.finish_decoding()?;
             self.usage += bucket.usage;
             if bucket.insertion_time_ms.is_none() {
                 self.undated_buckets.push(bucket_id);
@@ -512,7 +515,7 @@ impl KeyTable {
         Ok(())
     }
 
-    /// Stores the result of a command that a replica applies.
+    /// Stores the result of a command that a replica applies, in a row of its own.
     pub fn apply_result(
         &mut self,
         key: CommandKey,
@@ -522,7 +525,7 @@ impl KeyTable {
     ) {
         match &mut self.mode {
             TableMode::Format1(keys) => keys.insert(key, (fingerprint, tick), outcome),
-            _ => drop(self.insert(key, fingerprint, tick, outcome)),
+            _ => drop(self.insert(key, fingerprint, tick, outcome, false)),
         }
     }
 
@@ -545,7 +548,7 @@ impl KeyTable {
         let plain_outcome = CommandOutcome::Applied { outputs };
         for (key, (fingerprint, tick)) in keys.results {
             let outcome = keys.outcomes.get(&key).unwrap_or(&plain_outcome);
-            self.insert(key, fingerprint, tick, outcome);
+            self.insert(key, fingerprint, tick, outcome, false);
         }
         if let Some(watermark) = keys.watermark {
             self.expired_keys.insert_range(CommandKey(0), watermark);
