@@ -1,6 +1,5 @@
 //! Reads accounts and application state during a tick.
 
-use std::collections::BTreeMap;
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
@@ -37,8 +36,8 @@ pub(crate) fn find_account(tick: &OpenTick, account: AccountId) -> CallResult<&A
         .ok_or_else(|| Failure::new(ZfStatus::NotFound, Refusal::AccountNotFound { account }))
 }
 
-pub(crate) unsafe fn copy_balances(
-    amounts: &BTreeMap<QuantityId, u64>,
+pub(crate) unsafe fn copy_balances<'a>(
+    amounts: impl IntoIterator<Item = (&'a QuantityId, &'a u64)>,
     balances: *mut MaybeUninit<u64>,
     quantity_count: usize,
 ) -> CallResult {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ApplicationState, Offers, QuantityDefinition, QuantityId, RegionId, TickRate,
+    AccountId, ApplicationState, Balances, Offers, QuantityDefinition, RegionId, TickRate,
 };
 
 /// One border, as one of its two regions sees it.
@@ -45,7 +45,7 @@ pub struct RegionDefinition {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     /// The non-zero balances.
-    pub balances: BTreeMap<QuantityId, u64>,
+    pub balances: Balances,
     /// Application state that travels with the account.
     pub state: ApplicationState,
     /// Its unsettled offers.

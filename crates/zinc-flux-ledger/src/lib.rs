@@ -12,6 +12,7 @@
 //! | [`LinkExchange`] | The leader | Frames to and from the neighbors |
 
 pub mod audit;
+mod balances;
 mod codec;
 mod command;
 mod config;
@@ -33,6 +34,7 @@ mod tick;
 mod trade;
 pub mod world;
 
+pub use balances::Balances;
 pub use codec::{DecodeError, FORMAT_VERSION, mix_bits};
 pub use command::*;
 pub use config::LedgerConfig;

@@ -150,7 +150,7 @@ impl RecordWriter<'_> {
         }))?;
         self.write_state(Some(region), None, contents.state)?;
         for (id, account) in contents.accounts {
-            let balances = self.count_amounts(account.balances);
+            let balances = self.count_amounts(account.balances.into_iter().collect());
             self.write_record(Record::Account(AccountRecord {
                 id: Integer(id.0),
                 region,

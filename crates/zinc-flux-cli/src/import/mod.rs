@@ -314,7 +314,8 @@ impl WorldBuilder {
             offers: Offers::from_settled_ids(ids, ranges),
             balances: self
                 .add_amounts(record.balances)
-                .context("account.balances")?,
+                .context("account.balances")?
+                .into(),
             ..Account::default()
         };
         let max_count = self.get_limits().account_count;

@@ -3,7 +3,6 @@
 //! Invariant: `balance_count`, `state_bytes`, `account_sizes` and `offer_expiries` always equal a recount.
 
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
 
 use rustc_hash::FxHashMap;
 
@@ -354,29 +353,27 @@ impl AccountStore {
         let Some(account) = self.table.get_mut(account_id) else {
             return Err(self.explain_missing_account(account_id));
         };
-        let add_amount =
-            |balance| sign.apply_checked(Location::Account(account_id), quantity, balance, amount);
-        let balance = match account.balances.entry(quantity) {
-            Entry::Occupied(mut entry) => match add_amount(*entry.get())? {
-                0 => {
-                    self.balance_count -= 1;
-                    entry.remove()
-                }
-                new_balance => entry.insert(new_balance),
-            },
-            Entry::Vacant(entry) => {
-                if add_amount(0)? > 0 {
-                    check_limit(
-                        "the region's balance count",
-                        self.balance_count + 1,
-                        MAX_BALANCE_COUNT,
-                    )?;
-                    self.balance_count += 1;
-                    entry.insert(amount);
-                }
-                0
+        let stored_balance = account.balances.get_mut(&quantity);
+        let balance = stored_balance.as_deref().copied().unwrap_or(0);
+        let new_balance =
+            sign.apply_checked(Location::Account(account_id), quantity, balance, amount)?;
+        match (stored_balance, new_balance) {
+            (Some(stored_balance), 1..) => *stored_balance = new_balance,
+            (Some(_), 0) => {
+                self.balance_count -= 1;
+                account.balances.remove(&quantity);
             }
-        };
+            (None, 1..) => {
+                check_limit(
+                    "the region's balance count",
+                    self.balance_count + 1,
+                    MAX_BALANCE_COUNT,
+                )?;
+                self.balance_count += 1;
+                account.balances.insert(quantity, new_balance);
+            }
+            (None, 0) => {}
+        }
         Ok(Undo::Balance {
             account_id,
             quantity,

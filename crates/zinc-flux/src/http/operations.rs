@@ -1,7 +1,5 @@
 //! Converts operations between their JSON and ledger forms.
 
-use std::collections::BTreeMap;
-
 use zinc_flux_api as api;
 use zinc_flux_ledger::{
     AccountId, AssetSelection, Location, Notice, OfferId, OfferTerms, Operation, QuantityId,
@@ -167,19 +165,19 @@ fn decode_assets(
     Ok(assets)
 }
 
-pub(super) fn encode_amounts(
+pub(super) fn encode_amounts<'a>(
     registry: Registry<'_>,
-    amounts: &BTreeMap<QuantityId, u64>,
+    amounts: impl IntoIterator<Item = (&'a QuantityId, &'a u64)>,
 ) -> ApiResult<api::Amounts> {
     name_amounts(&|quantity| registry.get_name(quantity), amounts)
 }
 
-fn name_amounts(
+fn name_amounts<'a>(
     get_name: &impl Fn(QuantityId) -> ApiResult<String>,
-    amounts: &BTreeMap<QuantityId, u64>,
+    amounts: impl IntoIterator<Item = (&'a QuantityId, &'a u64)>,
 ) -> ApiResult<api::Amounts> {
     let amounts =
-        (amounts.iter()).map(|(&quantity, &amount)| Ok((get_name(quantity)?, amount.into())));
+        (amounts.into_iter()).map(|(&quantity, &amount)| Ok((get_name(quantity)?, amount.into())));
     amounts.collect::<ApiResult<_>>().map(api::Amounts)
 }
 

@@ -1,15 +1,13 @@
 //! Accounts and parcels as format 1 stores them, without offers.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Reader};
 use crate::state::account_table::AccountTable;
 use crate::state::link::Parcel;
-use crate::{Account, AccountId, ApplicationState, QuantityId};
+use crate::{Account, AccountId, ApplicationState, Balances};
 
-type Format1Account = (BTreeMap<QuantityId, u64>, ApplicationState);
+type Format1Account = (Balances, ApplicationState);
 
 fn convert_account((balances, state): Format1Account) -> Account {
     Account {
