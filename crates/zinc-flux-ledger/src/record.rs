@@ -76,6 +76,13 @@ impl<'a> LoggedCommand<'a> {
         })
     }
 
+    /// Reads the next entry if it is an [`Entry::Command`].
+    #[inline]
+    pub fn read_next(reader: &mut Reader<'a>) -> Option<Result<Self, DecodeError>> {
+        (reader.get_remainder().first() == Some(&TAG_COMMAND))
+            .then(|| reader.read_byte().and_then(|_| Self::read(reader)))
+    }
+
     /// Appends an [`Entry::Command`].
     pub fn write(&self, record: &mut Vec<u8>) {
         let flags = u8::from(self.has_outputs) | u8::from(self.has_source_or_sink) << 1;

@@ -29,6 +29,14 @@ impl AccountTable {
         self.accounts.contains_key(id)
     }
 
+    /// Starts loading the account with `id` into the cache. It has no observable effect.
+    #[inline]
+    pub(crate) fn prefetch_account(&self, id: AccountId) {
+        self.accounts
+            .get(&id)
+            .map(zinc_flux_prefetch::prefetch_struct);
+    }
+
     /// Returns the number of accounts.
     pub fn len(&self) -> usize {
         self.ids.len()

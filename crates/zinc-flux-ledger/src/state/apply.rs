@@ -134,11 +134,10 @@ fn apply_entries(
                 state.tick = state.tick.wrapping_add(1);
                 summary.tick = Some(state.tick);
             }
-            Entry::Command(command) => {
-                state.apply_command(&command, reader.get_version(), summary)?;
-                summary.command_count += 1;
+            Entry::Command(command) => state.apply_commands(command, &mut reader, summary)?,
+            Entry::Effects(effects) => {
+                state.apply_effects(effects, &[], Default::default(), summary)?
             }
-            Entry::Effects(effects) => state.apply_effects(effects, &[], summary)?,
             Entry::Format1Command {
                 fingerprint,
                 feed_entry,

@@ -11,7 +11,7 @@ use super::held_messages::MessageKey;
 use super::message::Message;
 use super::offers::OfferKey;
 use super::{HistoryId, RegionState, Undo};
-use crate::codec::{FORMAT_VERSION, mix_bits};
+use crate::codec::{FORMAT_VERSION, mix_bits, write_value};
 use crate::fields::FieldStore;
 use crate::sign::Sign;
 use crate::{
@@ -19,14 +19,35 @@ use crate::{
     StateEntry,
 };
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BalanceWrite {
+    pub location: Location,
+    pub quantity: QuantityId,
+    pub sign: Sign,
+    pub amount: u64,
+}
+
+impl BalanceWrite {
+    /// The encoded index of [`Effect::Balance`].
+    const TAG: u8 = 0;
+
+    /// Removes the first of the encoded `effects`, if it is a valid [`Effect::Balance`].
+    #[inline]
+    pub fn take_from(effects: &mut &[u8]) -> Option<Self> {
+        let write;
+        (write, *effects) = postcard::take_from_bytes(effects.strip_prefix(&[Self::TAG])?).ok()?;
+        Some(write)
+    }
+
+    #[inline]
+    pub fn write_effect(&self, effects: &mut Vec<u8>) {
+        write_value(&(Self::TAG, self), effects);
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Effect {
-    Balance {
-        location: Location,
-        quantity: QuantityId,
-        sign: Sign,
-        amount: u64,
-    },
+    Balance(BalanceWrite),
     /// Counts a source (`Sign::Credit`) or a sink.
     ReasonTotal {
         reason: String,
@@ -116,24 +137,21 @@ impl Imbalance {
 }
 
 impl RegionState {
-    /// Applies `effect`. A leader passes its `live_fields`, against which cell writes are checked. A
-    /// replica writes logged cells unchecked, and relies on the next checkpoint's balance check.
+    /// A leader passes its `live_fields`, against which cell writes are checked. A replica writes
+    /// logged cells unchecked, and relies on the next checkpoint's balance check.
     #[inline(always)]
-    pub(super) fn apply_effect(
+    pub(super) fn write_balance(
         &mut self,
-        effect: Effect,
+        write: BalanceWrite,
         live_fields: Option<&mut FieldStore>,
         imbalance: &mut Imbalance,
     ) -> Result<Undo, Refusal> {
-        let Effect::Balance {
+        let BalanceWrite {
             location,
             quantity,
             sign,
             amount,
-        } = effect
-        else {
-            return self.apply_rare_effect(effect, live_fields.is_some(), imbalance);
-        };
+        } = write;
         imbalance.add_units(quantity, sign, amount);
         let column = self.check_quantity(quantity)?;
         match location {
@@ -144,14 +162,15 @@ impl RegionState {
         }
     }
 
-    fn apply_rare_effect(
+    /// A leader passes its `live_fields`.
+    pub(super) fn apply_effect(
         &mut self,
         effect: Effect,
-        is_speculative: bool,
+        live_fields: Option<&mut FieldStore>,
         imbalance: &mut Imbalance,
     ) -> Result<Undo, Refusal> {
         Ok(match effect {
-            Effect::Balance { .. } => unreachable!("apply_effect writes balances"),
+            Effect::Balance(write) => self.write_balance(write, live_fields, imbalance)?,
             Effect::ReasonTotal {
                 reason,
                 quantity,
@@ -262,7 +281,7 @@ impl RegionState {
             }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);
-                if !is_speculative {
+                if live_fields.is_none() {
                     (self.feed).push_notice(self.command_count, unix_time_ms, self.tick, notice);
                 }
                 Undo::from_closure(|state| state.command_count -= 1)

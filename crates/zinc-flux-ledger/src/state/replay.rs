@@ -2,21 +2,65 @@
 //!
 //! Invariant: a command without outputs is not decoded, so applying it allocates nothing.
 
+use smallvec::SmallVec;
+
 use super::deliveries::Payload;
-use super::effect::{Effect, Imbalance};
+use super::effect::{BalanceWrite, Effect, Imbalance};
 use super::execution::Execution;
 use super::{AppliedRecord, Arrival, RecordError, RegionState};
 use crate::codec::{Reader, check_field, write_value};
 use crate::record::LoggedCommand;
-use crate::{CommandKey, CommandOutcome, FeedEntry, NoticeKind, Operation, OperationOutput};
+use crate::{
+    CommandKey, CommandOutcome, FeedEntry, Location, NoticeKind, Operation, OperationOutput,
+};
+
+/// The accounts of this many commands are loaded together, so that their cache misses overlap.
+const GROUP_LENGTH: usize = 32;
 
 impl RegionState {
-    pub(super) fn apply_command(
+    /// Applies `first_command`, and some of the commands that follow it in `reader`.
+    pub(super) fn apply_commands<'a>(
+        &mut self,
+        first_command: LoggedCommand<'a>,
+        reader: &mut Reader<'a>,
+        summary: &mut AppliedRecord,
+    ) -> Result<(), RecordError> {
+        // Each command's leading balance writes are decoded, and it keeps its other effects.
+        let mut commands = SmallVec::<[_; GROUP_LENGTH]>::new();
+        let mut writes = SmallVec::<[_; 2 * GROUP_LENGTH]>::new();
+        let later_commands = std::iter::from_fn(|| LoggedCommand::read_next(reader));
+        for command in (std::iter::once(Ok(first_command)).chain(later_commands)).take(GROUP_LENGTH)
+        {
+            let (mut command, start) = (command?, writes.len());
+            while let Some(write) = BalanceWrite::take_from(&mut command.effects) {
+                writes.push(write);
+            }
+            commands.push((command, start..writes.len()));
+        }
+        for write in &writes {
+            if let Location::Account(account) = write.location {
+                self.accounts.get_table().prefetch_account(account);
+            }
+        }
+        for (command, range) in commands {
+            let operations = self.store_command(&command, reader.get_version())?;
+            let mut imbalance = Imbalance::default();
+            for &write in &writes[range] {
+                self.write_balance(write, None, &mut imbalance)?;
+            }
+            self.apply_effects(command.effects, &operations, imbalance, summary)?;
+            summary.command_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Adds `command` to the keys and the feed. Returns its operations, if its effects may need them.
+    #[inline]
+    fn store_command(
         &mut self,
         command: &LoggedCommand,
         format_version: u8,
-        summary: &mut AppliedRecord,
-    ) -> Result<(), RecordError> {
+    ) -> Result<Vec<Operation>, RecordError> {
         let (mut reader, fingerprint) =
             (Reader::new(command.feed_entry), command.fingerprint.into());
         let mut entry_without_reads = None;
@@ -49,17 +93,19 @@ impl RegionState {
             command.has_source_or_sink,
             entry_without_reads.as_deref().unwrap_or(command.feed_entry),
         );
-        self.apply_effects(command.effects, &operations, summary)
+        Ok(operations)
     }
 
-    /// Applies the encoded `effects` of `operations`, and checks that they balance.
+    /// Applies the encoded `effects` of `operations`, and checks that they cancel the earlier `imbalance`.
+    #[inline]
     pub(super) fn apply_effects(
         &mut self,
         effects: &[u8],
         operations: &[Operation],
+        mut imbalance: Imbalance,
         summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
-        let (mut reader, mut imbalance) = (Reader::new(effects), Imbalance::default());
+        let mut reader = Reader::new(effects);
         while !reader.is_empty() {
             let mut effect = reader.read_value()?;
             if let Effect::PutEntry {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use super::accounts::check_limit;
 use super::deliveries::{Delivery, Payload};
-use super::effect::{Effect, Imbalance};
+use super::effect::{BalanceWrite, Effect, Imbalance};
 use super::offers::OfferKey;
 use super::sizes::{measure_entry, measure_parcel};
 use super::{DeliveryBatch, HistoryId, RegionState, Undo};
@@ -313,16 +313,35 @@ impl<'a> Execution<'a> {
         sign: Sign,
         amount: u64,
     ) -> Result<(), Refusal> {
-        if let (Location::Account(account), Sign::Credit) = (location, sign) {
-            self.state.check_quantity(quantity)?;
-            self.create_missing_account(account)?;
-        }
-        self.emit_effect(Effect::Balance {
+        let write = BalanceWrite {
             location,
             quantity,
             sign,
             amount,
-        })
+        };
+        match (self.emit_balance_write(write), sign) {
+            (
+                Err(Refusal::AccountNotFound { account } | Refusal::AccountMoved { account, .. }),
+                Sign::Credit,
+            ) => {
+                self.create_missing_account(account)?;
+                self.emit_balance_write(write)
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Like [`emit_effect`](Self::emit_effect), but logs nothing after a refusal.
+    #[inline(always)]
+    fn emit_balance_write(&mut self, write: BalanceWrite) -> Result<(), Refusal> {
+        let imbalance = &mut Imbalance::default();
+        let Some(leader) = &mut self.leader else {
+            return self.state.write_balance(write, None, imbalance).map(drop);
+        };
+        let undo = (self.state).write_balance(write, Some(leader.fields), imbalance)?;
+        leader.undo_log.push(undo);
+        write.write_effect(leader.effects);
+        Ok(())
     }
 
     fn write_with_reason(
