@@ -1,12 +1,14 @@
 //! Checks and encodes commands, and passes them to the dispatcher.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::timeout;
 use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, binary};
+use zinc_flux_ledger::KeySequence;
 
 use crate::capacity::Capacity;
 use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
@@ -27,12 +29,14 @@ pub(crate) struct CommandQueue {
     /// It is closed before the first command, and after the dispatcher's runtime has ended.
     sender: RwLock<UnboundedSender<PendingCommand>>,
     capacity: Arc<Capacity>,
+    keys: Mutex<FxHashMap<u32, KeySequence>>,
 }
 
 impl CommandQueue {
     pub fn new(config: &ClientConfig) -> Self {
         Self {
             sender: RwLock::new(mpsc::unbounded_channel().0),
+            keys: Mutex::default(),
             capacity: Capacity::new(config.max_pending_command_count),
         }
     }
@@ -59,6 +63,15 @@ fn encode_command(command: &Command) -> Result<EncodedCommand, ClientError> {
 }
 
 impl Client {
+    /// Like [`generate_command_key`], for a command to `region`. These keys are consecutive, which
+    /// makes them cheaper to generate, to look up and to store.
+    pub fn generate_key(&self, region: u32) -> CommandKey {
+        let unix_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let mut keys = self.command_queue.keys.lock();
+        (keys.entry(region).or_default())
+            .generate_key(unix_time_ms, || uuid::Uuid::new_v4().as_u128())
+    }
+
     /// Executes `operations` atomically in `region`, under a new key.
     ///
     /// See [`Client::execute_command`] for the errors.
@@ -69,7 +82,7 @@ impl Client {
     ) -> Result<CommandResult, ClientError> {
         self.execute_command(&Command {
             region,
-            key: generate_command_key(),
+            key: self.generate_key(region),
             operations,
         })
         .await

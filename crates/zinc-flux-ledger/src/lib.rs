@@ -22,6 +22,7 @@ mod exchange;
 mod fields;
 mod halo;
 mod ids;
+mod key_sequence;
 mod leader;
 pub mod limits;
 mod quantity;
@@ -47,6 +48,7 @@ pub use fields::{
     CheckpointCause, CoverError, FAILOVER_REWIND_REASON, Flux, FrequentCheckpoint, LoggedColumn,
 };
 pub use ids::*;
+pub use key_sequence::KeySequence;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{

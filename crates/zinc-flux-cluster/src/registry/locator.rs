@@ -45,7 +45,7 @@ struct Task {
 }
 
 enum PendingRequest {
-    Region(RegionId, Box<AnyRegionRequest>, Task),
+    Region(RegionId, Box<AnyRegionRequest>, Box<Task>),
     Shard(ShardId, Vec<Task>),
     Broadcast(ReplyTo),
 }
@@ -230,8 +230,10 @@ impl AccountLocator {
                     task.deadline.saturating_sub(context.now.monotonic),
                 );
                 *self.region_request_counts.entry(region).or_default() += 1;
-                (self.pending_requests)
-                    .insert(id, PendingRequest::Region(region, request.into(), task));
+                (self.pending_requests).insert(
+                    id,
+                    PendingRequest::Region(region, request.into(), task.into()),
+                );
             }
             !queue.is_empty()
         });
@@ -313,10 +315,10 @@ impl AccountLocator {
                     heir: Some(heir), ..
                 }),
             ) if matches!(*request, AnyRegionRequest::Peer(_)) => {
-                self.queue_region_request(heir, *request, task);
+                self.queue_region_request(heir, *request, *task);
             }
             (Some(PendingRequest::Region(region, _, task)), result) => {
-                self.handle_region_response(context, region, task, result);
+                self.handle_region_response(context, region, *task, result);
             }
             (
                 Some(PendingRequest::Shard(shard, tasks)),

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::{AccountId, Command, CommandKey, OfferId, Operation, QuantityId, RegionId};
+use zinc_flux_ledger::{
+    AccountId, Command, CommandKey, KeySequence, OfferId, Operation, QuantityId, RegionId,
+};
 
 use crate::file::{CommandMix, PlayerSettings, QuietGroup};
 use crate::history::{
@@ -77,6 +79,8 @@ pub struct Players {
     quiet_group: Option<QuietGroup>,
     options: PlayerOptions,
     rng: Rng,
+    /// Like those of the clients, the keys are consecutive.
+    keys: KeySequence,
     players: Vec<Player>,
     distribution: Distribution,
     /// The indexes of the players whose first command of the launch is still due.
@@ -155,6 +159,7 @@ impl Players {
             players,
             next_arrival: None,
             pending_commands: FxHashMap::default(),
+            keys: KeySequence::default(),
             retries: VecDeque::new(),
             acceptances: VecDeque::new(),
             duplicate: None,
@@ -380,7 +385,7 @@ impl Players {
         let unix_time_ms = (self.options.unix_origin + now).as_millis() as u64;
         PendingCommand {
             observation: CommandObservation {
-                key: CommandKey::new(unix_time_ms, rng.u128(..)),
+                key: self.keys.generate_key(unix_time_ms, || rng.u128(..)),
                 region,
                 account,
                 scheduled_us: to_microseconds(arrival),
