@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::deliveries::Payload;
 use super::effect::{BalanceWrite, Effect, Imbalance};
-use super::execution::Execution;
 use super::{AppliedRecord, Arrival, RecordError, RegionState};
 use crate::codec::{Reader, check_field, write_value};
 use crate::record::LoggedCommand;
@@ -150,25 +149,5 @@ impl RegionState {
             0 => Ok(()),
             _ => Err(RecordError::UnbalancedEffects),
         }
-    }
-
-    /// Executes a command of format 1 again. `bytes` is the encoding of `entry`.
-    pub(super) fn apply_format_1_command(
-        &mut self,
-        fingerprint: u64,
-        entry: &FeedEntry,
-        bytes: &[u8],
-    ) -> Result<(), RecordError> {
-        let FeedEntry {
-            command, outcome, ..
-        } = entry;
-        (self.keys).apply_result(command.key, fingerprint, entry.tick, outcome);
-        if matches!(outcome, CommandOutcome::Applied { .. }) {
-            let result = Execution::new(self, None).execute_operations(&command.operations);
-            result.map_err(|(_, refusal)| refusal)?;
-        }
-        self.command_count = entry.sequence;
-        (self.feed).push(entry.sequence, command.changes_totals(outcome), bytes);
-        Ok(())
     }
 }

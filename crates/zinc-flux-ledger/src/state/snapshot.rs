@@ -11,7 +11,7 @@ use super::deliveries::DeliveryHistories;
 use super::departures::decode_departures;
 use super::keys::KeyTable;
 use super::lazy_snapshot::LazySnapshot;
-use super::legacy::{DenseLink, decode_accounts};
+use super::legacy::{decode_accounts, read_format_2_value, read_format_3_value, read_links};
 use super::sizes::measure_parcel;
 
 use super::{HistoryPosition, Link, RegionState};
@@ -419,34 +419,6 @@ impl RegionState {
                 .sum();
         }
     }
-}
-
-/// Reads a value that snapshots of format 1 lack.
-fn read_format_2_value<T: Default + serde::de::DeserializeOwned>(
-    reader: &mut Reader,
-) -> Result<T, DecodeError> {
-    match reader.get_version() {
-        1 => Ok(T::default()),
-        _ => reader.read_value(),
-    }
-}
-
-/// Reads a value that snapshots of formats 1 and 2 lack.
-fn read_format_3_value<T: Default + serde::de::DeserializeOwned>(
-    reader: &mut Reader,
-) -> Result<T, DecodeError> {
-    match reader.get_version() {
-        1 | 2 => Ok(T::default()),
-        _ => reader.read_value(),
-    }
-}
-
-fn read_links(reader: &mut Reader) -> Result<Vec<Link>, DecodeError> {
-    if reader.get_version() > 1 {
-        return reader.read_value();
-    }
-    let links: Vec<DenseLink> = reader.read_value()?;
-    links.into_iter().map(Link::try_from).collect()
 }
 
 fn check_link_shape(

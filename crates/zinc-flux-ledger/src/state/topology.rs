@@ -71,7 +71,7 @@ pub(crate) struct TopologyState {
     /// Every region whose contents this one has received, also through others. Stored separately too.
     #[serde(skip)]
     pub inherited_regions: RegionSet,
-    /// The removal that sealed this region. Stored separately too.
+    /// The removal that sealed this region. It is only stored, separately too.
     #[serde(skip)]
     pub removal: Option<Removal>,
     /// Stored separately too.
@@ -148,11 +148,6 @@ impl RegionState {
     /// Returns the index of that step within its change.
     pub fn get_step_index(&self) -> u32 {
         self.topology.position.step_index
-    }
-
-    /// Returns the removal that has sealed the region, unless format 2 did that.
-    pub fn get_removal(&self) -> Option<Removal> {
-        self.topology.removal
     }
 
     /// Returns the regions whose contents this one has received, also through others. Of those in

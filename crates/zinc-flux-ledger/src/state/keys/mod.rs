@@ -6,7 +6,6 @@
 
 mod bucket;
 mod expired;
-mod format_1;
 mod recent;
 mod row;
 
@@ -15,11 +14,11 @@ use std::collections::BTreeMap;
 use bucket::{Bucket, BucketId, RowUndo, StoredOutcome, StoredResult, Usage, list_read_entries};
 use bytes::Bytes;
 use expired::ExpiredKeys;
-use format_1::Format1Keys;
 use recent::RecentKeys;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountStore;
+use super::legacy::Format1Keys;
 use crate::codec::{DecodeError, Reader, check_field};
 use crate::limits::{
     KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,

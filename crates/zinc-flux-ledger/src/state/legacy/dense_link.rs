@@ -47,7 +47,7 @@ impl DenseCounters {
 
 /// A [`Link`] in a snapshot of format 1.
 #[derive(Deserialize)]
-pub(in crate::state) struct DenseLink {
+pub(super) struct DenseLink {
     peer: RegionId,
     local_cells: Vec<u32>,
     peer_cells: Vec<u32>,

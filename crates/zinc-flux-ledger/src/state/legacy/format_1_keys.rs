@@ -32,7 +32,7 @@ fn measure_outcome(outcome: &CommandOutcome) -> usize {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Format1Keys {
+pub(in crate::state) struct Format1Keys {
     /// Refusals and outputs. Any other command was applied and has no output.
     pub outcomes: BTreeMap<CommandKey, CommandOutcome>,
     /// The greatest evicted key.
