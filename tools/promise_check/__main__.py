@@ -62,6 +62,11 @@ def create_parser() -> argparse.ArgumentParser:
         action="store_true",
         help="divide the nodes into three zones, and lose one in every second round",
     )
+    run.add_argument(
+        "--salvage",
+        action="store_true",
+        help="salvage and restore the world in every second round",
+    )
     run.add_argument("--nodes", type=int, default=5, help="passed to up; default: %(default)s")
     run.add_argument(
         "--clock-rate", type=float, default=1, help="passed to up; default: %(default)s"
@@ -89,6 +94,8 @@ def record_history(arguments: argparse.Namespace) -> None:
         raise ValueError(
             f"--zones excludes --cluster, --upgrade-from and --nodes below {MIN_NODE_COUNT}"
         )
+    if arguments.salvage and (arguments.cluster or arguments.machines):
+        raise ValueError("--salvage excludes --cluster and --machines")
     if arguments.machines:
         if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
             raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")
@@ -103,6 +110,7 @@ def record_history(arguments: argparse.Namespace) -> None:
                 initial_binary, arguments.world, arguments.nodes, directory / "cluster", history
             )
             cluster.clock_rate, cluster.has_zones = arguments.clock_rate, arguments.zones
+            cluster.has_salvages = arguments.salvage
             cluster.start_nodes()
             if arguments.zones:
                 assign_zones(cluster)

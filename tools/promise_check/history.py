@@ -1,6 +1,7 @@
 """The history file: one JSON event per line, with times from one monotonic clock."""
 
 import json
+import math
 import threading
 import time
 from pathlib import Path
@@ -44,6 +45,13 @@ class History:
     def select_events(self, *kinds: str) -> list[JsonObject]:
         """Returns the events that have one of `kinds`."""
         return [event for event in self.events if event["kind"] in kinds]
+
+    def has_salvage(self, start: float = 0, end: float = math.inf) -> bool:
+        """Returns whether a salvage overlaps the time from `start` to `end`."""
+        return any(
+            event["name"] == "salvage" and event["start"] < end and start < event["end"]
+            for event in self.select_events("fault")
+        )
 
     def select_answers(self, kind: str) -> list[JsonObject]:
         """Returns the events of `kind` whose status is not retryable."""

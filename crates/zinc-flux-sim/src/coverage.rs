@@ -87,6 +87,10 @@ pub enum FaultPath {
     QuantityAdded,
     /// The operator released a blocked group.
     GroupRecovered,
+    /// A salvage found every commit.
+    SalvageComplete,
+    /// A salvage adjusted regions that lacked commits.
+    SalvageAdjusted,
     /// An added region was removed into its heir.
     RegionRemoved,
     /// A fault delayed a change of the topology beyond its first request.

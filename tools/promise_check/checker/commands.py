@@ -68,6 +68,18 @@ def collect_commands(history: History, report: Report) -> dict[str, Command]:
     return commands
 
 
+def collect_gaps(history: History) -> dict[tuple[int, int], int]:
+    """Maps a region and the sequence before a salvage's skipped range to the sequence after it."""
+    if not history.has_salvage():
+        return {}
+    return {
+        (event["region"], gap["first_sequence"] - 1): gap["last_sequence"] + 1
+        for event in history.select_events("feed", "changes")
+        if event.get("status", 200) == 200
+        for gap in event["body"].get("commands", event["body"]).get("skipped_ranges", [])
+    }
+
+
 def collect_feeds(history: History, report: Report) -> dict[int, list[JsonObject]]:
     """Returns each region's entries, and checks that they have no gap and never change."""
     feeds: defaultdict[int, dict[int, JsonObject]] = defaultdict(dict)
@@ -77,10 +89,12 @@ def collect_feeds(history: History, report: Report) -> dict[int, list[JsonObject
         for entry in event["body"].get("commands", event["body"])["entries"]:
             known_entry = feeds[event["region"]].setdefault(entry["sequence"], entry)
             report.check_condition("feed", entry == known_entry, entry, "replaced", known_entry)
+    gaps = collect_gaps(history)
     for region, feed in feeds.items():
         for earlier, later in pairwise(sorted(feed)):
             evidence = f"region {region}: sequence {later} follows {earlier}"
-            report.check_condition("feed", later == earlier + 1, evidence)
+            is_next = later == gaps.get((region, earlier), earlier + 1)
+            report.check_condition("feed", is_next, evidence)
     return {region: [feed[key] for key in sorted(feed)] for region, feed in feeds.items()}
 
 

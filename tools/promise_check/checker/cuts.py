@@ -20,9 +20,20 @@ def check_conservation(history: History, report: Report) -> None:
     """Runs the export checker, which recomputes every sum and escrow bound, on all cuts."""
     exports = history.select_events("export")
     report.statistics["exports"] = len(exports)
-    run_export_checker(exports, report)
+    run_export_checker(continue_epochs(history, exports), report)
     for event in history.select_events("restored_export"):
         run_export_checker([event], report)
+
+
+def continue_epochs(history: History, exports: list[JsonObject]) -> list[JsonObject]:
+    """Returns `exports` with the epochs of each successor, which start at 1, after its parent's."""
+    results, offset = exports[:1], 0
+    for earlier, later in pairwise(exports):
+        earlier_epoch, later_epoch = (event["regions"][0]["epoch"] for event in (earlier, later))
+        if later_epoch <= earlier_epoch and history.has_salvage(earlier["start"], later["end"]):
+            offset += earlier_epoch
+        results.append({"regions": [line | {"epoch": line["epoch"] + offset} for line in later["regions"]]})
+    return results
 
 
 def run_export_checker(exports: list[JsonObject], report: Report) -> None:
@@ -75,7 +86,7 @@ def parse_totals(link: JsonObject) -> Counter[str]:
 
 def check_audits(history: History, report: Report) -> None:
     """Checks that each audit is balanced with exit code 0, or incomplete with exit code 3."""
-    latest_epoch = 0
+    latest_epoch, latest_start = 0, 0.0
     for event in history.select_events("cli", "http_audit"):
         if event["kind"] == "http_audit":
             audit = event["body"]
@@ -92,6 +103,7 @@ def check_audits(history: History, report: Report) -> None:
             continue
         is_balanced = audit["verdict"] == "balanced" and not audit["missing_regions"]
         is_exact = all(totals["drift"] == "0" for totals in audit["quantities"].values())
-        is_valid = is_balanced and is_exact and audit["epoch"] > latest_epoch
+        is_later = audit["epoch"] > latest_epoch or history.has_salvage(latest_start, event["end"])
+        is_valid = is_balanced and is_exact and is_later
         report.check_condition("audits", is_valid, event)
-        latest_epoch = audit["epoch"]
+        latest_epoch, latest_start = audit["epoch"], event["start"]

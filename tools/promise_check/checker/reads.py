@@ -6,7 +6,7 @@ from collections.abc import Callable
 from itertools import accumulate
 
 from ..history import RETRYABLE_STATUSES, History, JsonObject, index_export
-from .commands import Command
+from .commands import Command, collect_gaps
 from .model import RegionState, replay_commands
 from .report import Report
 
@@ -58,13 +58,15 @@ class RegionTimeline:
     def check_changes(self, history: History) -> None:
         """Checks that the stream has each command once, and the cell value that follows them."""
         sequences = [command.sequence for command in self._commands]
-        cell_value, last_sequence = None, None
+        cell_value, last_sequence, gaps = None, None, collect_gaps(history)
         for event in history.select_events("changes"):
             if event["region"] != self._region:
                 continue
             page = event["body"]["commands"]
             for entry in page["entries"]:
-                is_next = last_sequence in (None, entry["sequence"] - 1)
+                is_next = last_sequence is None or entry["sequence"] == gaps.get(
+                    (self._region, last_sequence), last_sequence + 1
+                )
                 self._report.check_condition("change_stream", is_next, last_sequence, entry)
                 last_sequence = entry["sequence"]
             cell_value = dict(event["body"]["cells"].get(self._quantity, [])).get(0, cell_value)

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 
 from .local_cluster import LocalCluster, LocalNode
 from .machines import MachineCluster
+from .salvage import salvage_world
 from .session import Session, wait_until
 from .zones import draw_placement, lose_zone
 
@@ -63,6 +64,10 @@ class FaultInjector:
         self._round_count += 1
         if self._cluster.has_zones and self._round_count % 2 == 1:
             lose_zone(self._session, self._cluster, self._regions, self._rng)
+            self._wait_for_health(has_disk_fault=False)
+            return
+        if self._cluster.has_salvages and self._round_count % 2 == 0:
+            salvage_world(self._session, self._cluster, self._rng)
             self._wait_for_health(has_disk_fault=False)
             return
         is_replicated = len(self._nodes) > 1

@@ -85,6 +85,10 @@ class LocalNode:
         text = path.read_text(encoding="utf-8")
         path.write_text(f'rack = "{rack}"\n{text}', encoding="utf-8")
 
+    def enter_successor(self, world_id: str) -> None:
+        """Directs disk faults to the data of the world `world_id`, which a salvage has created."""
+        self._data_dir /= world_id
+
     def modify_disk(self, modify: Callable[[], object]) -> None:
         """Kills the node, so that `modify` has exclusive access to its data directory."""
         with self._lock:
@@ -137,6 +141,7 @@ class LocalCluster:
     history: HistoryWriter
     clock_rate: float = 1
     has_zones: bool = False
+    has_salvages: bool = False
     nodes: list[LocalNode] = field(default_factory=list)
     _process: subprocess.Popen[bytes] | None = None
 

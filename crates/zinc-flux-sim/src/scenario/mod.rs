@@ -88,6 +88,8 @@ pub struct Scenario {
     pub changes_topology: bool,
     /// Commands beyond a region's capacity. See [`set_flood`](Self::set_flood).
     pub flood: Option<Flood>,
+    /// The time since the start of the load at which an operator salvages the world, and then aborts.
+    pub salvage_start: Option<Duration>,
 }
 
 /// The result of a scenario.
@@ -120,6 +122,7 @@ impl Scenario {
             has_traders: false,
             changes_topology: false,
             flood: None,
+            salvage_start: None,
         }
     }
 
@@ -203,6 +206,9 @@ impl Scenario {
         }
         .remote_handle();
         simulation.spawn_task(players);
+        if let Some(start) = self.salvage_start {
+            simulation.spawn_task(tasks::run_salvage(simulation.clone(), start));
+        }
         futures::join!(
             tasks::inject_faults(simulation, true),
             perform_actions(simulation, &self.actions),

@@ -12,6 +12,7 @@ mod liveness;
 mod overload;
 mod players;
 mod register;
+mod salvage;
 mod topology;
 mod trades;
 
@@ -25,5 +26,6 @@ pub use overload::Flood;
 pub(crate) use overload::run_flood;
 pub(crate) use players::run_players;
 pub(crate) use register::check_register;
+pub(crate) use salvage::run_salvage;
 pub(crate) use topology::run_topology_changes;
 pub(crate) use trades::run_trades;

@@ -1,0 +1,48 @@
+"""A salvage under load, which an operator first interrupts.
+
+Invariant: at most one node is down and no data loss is accepted, so every promise spans the salvage.
+"""
+
+import json
+import random
+import signal
+import subprocess
+import time
+
+from .local_cluster import LocalCluster
+from .session import Session
+
+# A salvage of a small world takes about this long.
+MAX_INTERRUPTION_DELAY_S = 0.3
+INTERRUPTION_COUNT = 3
+
+
+def salvage_world(session: Session, cluster: LocalCluster, rng: random.Random) -> None:
+    """Replaces the world with its successor on the same nodes."""
+    start, path = time.monotonic(), cluster.directory.with_name("salvage.backup")
+
+    def run_command(*arguments: object) -> str:
+        response = session.retry_cli(*arguments)
+        if response.status != 0:
+            raise ChildProcessError(f"{arguments} exited with {response.status}")
+        return str(response.body)
+
+    for _ in range(INTERRUPTION_COUNT):
+        command = [session.binary, "salvage", f"--output={path}", f"--cluster={cluster.cluster_path}"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+            time.sleep(MAX_INTERRUPTION_DELAY_S * rng.random() ** 2)
+            process.send_signal(rng.choice((signal.SIGINT, signal.SIGKILL)))
+        # It is refused once the freeze is final.
+        if session.retry_cli("salvage", "--abort").status != 0:
+            break
+        time.sleep(1)
+    if len(cluster.nodes) > 3 and rng.random() < 0.5:
+        rng.choice(cluster.nodes).stop_process()
+    report = json.loads(run_command("salvage", f"--output={path}", "--json"))
+    run_command("node", "prepare-restore", path)
+    for node in cluster.nodes:
+        node.stop_process()
+        node.enter_successor(report["world_id"])
+        node.start_process()
+    run_command("restore", path)
+    session.history.append_event("fault", start=start, name="salvage")
