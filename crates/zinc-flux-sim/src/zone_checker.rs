@@ -61,6 +61,9 @@ impl ZoneChecker {
         let process = node.process.as_ref();
         let is_faulty = process.is_none_or(|process| process.is_shutting_down)
             || node.is_paused
+            || node
+                .get_core()
+                .is_some_and(|core| core.get_freeze().is_some())
             || conditions.get_disk_condition(id.0).is_stalled
             || conditions.has_network_fault();
         let record = self.nodes.entry(id).or_default();

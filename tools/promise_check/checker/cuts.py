@@ -32,7 +32,9 @@ def continue_epochs(history: History, exports: list[JsonObject]) -> list[JsonObj
         earlier_epoch, later_epoch = (event["regions"][0]["epoch"] for event in (earlier, later))
         if later_epoch <= earlier_epoch and history.has_salvage(earlier["start"], later["end"]):
             offset += earlier_epoch
-        results.append({"regions": [line | {"epoch": line["epoch"] + offset} for line in later["regions"]]})
+        results.append(
+            {"regions": [line | {"epoch": line["epoch"] + offset} for line in later["regions"]]}
+        )
     return results
 
 

@@ -1,6 +1,6 @@
 """A salvage under load, which an operator first interrupts.
 
-Invariant: at most one node is down and no data loss is accepted, so every promise spans the salvage.
+Invariant: at most one node is down and no loss is accepted, so every promise spans the salvage.
 """
 
 import json
@@ -28,13 +28,24 @@ def salvage_world(session: Session, cluster: LocalCluster, rng: random.Random) -
         return str(response.body)
 
     for _ in range(INTERRUPTION_COUNT):
-        command = [session.binary, "salvage", f"--output={path}", f"--cluster={cluster.cluster_path}"]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        command = [
+            session.binary,
+            "salvage",
+            f"--output={path}",
+            f"--cluster={cluster.cluster_path}",
+        ]
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        ) as process:
             time.sleep(MAX_INTERRUPTION_DELAY_S * rng.random() ** 2)
             process.send_signal(rng.choice((signal.SIGINT, signal.SIGKILL)))
         # It is refused once the freeze is final.
-        if session.retry_cli("salvage", "--abort").status != 0:
+        status, output = session.retry_cli("salvage", "--abort")
+        if status != 0:
             break
+        if process.returncode > 0 and not output.startswith("No node is frozen"):
+            message = f"salvage exited with {process.returncode}, and left the world frozen"
+            session.history.append_event("failure", message=message)
         time.sleep(1)
     if len(cluster.nodes) > 3 and rng.random() < 0.5:
         rng.choice(cluster.nodes).stop_process()

@@ -45,6 +45,10 @@ impl Scenario {
                 max_latency: None,
             });
         }
+        if rng.u8(..6) == 0 {
+            let load_duration = Duration::from_secs_f64(scenario.workload.run.duration_s);
+            scenario.salvage_start = Some(load_duration.mul_f64(rng.f64()));
+        }
         scenario
     }
 }

@@ -11,6 +11,7 @@ use zinc_flux_cluster::control::salvage::{
     Salvage, SalvageError, SalvageNetwork, SalvageRequest, SalvageResponse, SalvagedWorld,
 };
 use zinc_flux_ledger::RegionState;
+use zinc_flux_ledger::salvage::ReconcileLogsError;
 use zinc_flux_replication::NodeId;
 
 use crate::FaultPath;
@@ -84,9 +85,12 @@ pub(crate) async fn run_salvage(simulation: Simulation, start: Duration) {
     simulation.sleep(freeze_duration).await;
     match result {
         Ok(world) => check_world(simulation, &world),
-        // A fault can stop the nodes, or replace the disk that has the freeze.
+        // The subset can lack replicas. A fault can stop it, or replace a disk that has the freeze.
         Err(
-            SalvageError::NoNode { .. } | SalvageError::NoWorld | SalvageError::Interference(_),
+            SalvageError::Irreconcilable(ReconcileLogsError::NoRegion)
+            | SalvageError::NoNode { .. }
+            | SalvageError::NoWorld
+            | SalvageError::Interference(_),
         ) => {}
         Err(error) => simulation.record_error(format!("the salvage was refused: {error}")),
     }
