@@ -2,6 +2,7 @@
 //!
 //! Invariant: a group in the state `unknown` is never reported as faulty.
 
+mod hints;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};

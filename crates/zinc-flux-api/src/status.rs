@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-pub use zinc_flux_ledger::CheckpointMode;
 use zinc_flux_ledger::world::GridLayout;
+pub use zinc_flux_ledger::{CheckpointCause, CheckpointMode};
 
 use crate::{Audit, ClusterProblem, ShardStatus};
 
@@ -76,6 +76,9 @@ pub struct ClusterStatus {
     pub tolerates_zone_loss: Option<bool>,
     /// What is wrong, most severe first. Each cause is listed once.
     pub problems: Vec<ClusterProblem>,
+    /// Settings that would save work, the greatest saving first. They do not affect the world's health.
+    #[serde(default)]
+    pub hints: Vec<ClusterProblem>,
     /// The changes to the topology that are not complete.
     #[serde(default)]
     pub topology_changes: Vec<crate::ChangeProgress>,
@@ -232,6 +235,9 @@ pub struct RegionStatus {
     /// Up to 8 regions that refuse this one's deliveries or do not answer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_receivers: Vec<u32>,
+    /// Up to 4 quantities that force a checkpoint in most of the region's ticks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub frequent_checkpoints: Vec<FrequentCheckpoint>,
     /// Present while commands arrive faster than the region executes them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub command_overload: Option<CommandOverload>,
@@ -253,6 +259,22 @@ pub struct CallerLoad {
     pub caller: String,
     /// Its executed commands per second. Refused ones do not count.
     pub commands_per_s: u32,
+}
+
+/// A checkpoint group, or one covered quantity, that a region checkpoints in most ticks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FrequentCheckpoint {
+    /// The quantity that forces the most of these checkpoints.
+    pub quantity: String,
+    /// Its checkpoint group.
+    pub checkpoint_group: u16,
+    /// `overdraft`, `uncovered_overdraft`, `deferred_sources` or `large_values`.
+    #[schema(value_type = String)]
+    pub cause: CheckpointCause,
+    /// The share of the recent ticks with such a checkpoint.
+    pub tick_percent: u8,
+    /// Their mean size per tick.
+    pub bytes_per_tick: u32,
 }
 
 /// A border whose transfers are limited or stopped.

@@ -21,7 +21,8 @@
  * @typedef {{epoch: number, verdict: string, unix_time_ms: number, violations: string[],
  *   quantities: Record<string, Balance>}} Audit
  * @typedef {{world: World | null, directory: Group, nodes: NodeStatus[], regions: Region[],
- *   last_audit: Audit | null, observer: number, is_partial: boolean, problems: Problem[]}} Status
+ *   last_audit: Audit | null, observer: number, is_partial: boolean, problems: Problem[],
+ *   hints?: Problem[]}} Status
  * @typedef {{region: number, cells: Record<string, string[]>}} RegionCells
  * @typedef {RegionCells & {width: number}} MapTile
  */

@@ -31,6 +31,11 @@ export function renderHealth(status) {
     items.push(createElement("li", [`${omittedCount} more; see \`zinc-flux status --json\``]));
   if (items.length === 0) items.push(createElement("li", [status ? "None" : "Unknown"], "muted"));
   updateChildren("problems", items);
+  const hints = (status?.hints ?? []).slice(0, MAX_LISTED_PROBLEM_COUNT);
+  const hintItems = hints.map((hint) =>
+    createProblemItem({ ...hint, message: `Hint: ${hint.message}` }),
+  );
+  updateChildren("hints", hintItems);
 }
 
 /**

@@ -17,6 +17,7 @@ const MAX_RESULT_COUNT: usize = 4;
 
 /// Why a record needs a checkpoint before the interval ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum CheckpointCause {
     /// A quantity in exact mode would overdraw a logged cell.
     Overdraft,

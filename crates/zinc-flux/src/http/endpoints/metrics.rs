@@ -203,6 +203,11 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
                 count_regions(|region| region.is_overloaded),
             ),
             (
+                "cluster_frequent_checkpoint_regions",
+                "Regions that checkpoint a field in most ticks",
+                count_regions(|region| !region.frequent_checkpoints.is_empty()),
+            ),
+            (
                 "cluster_under_replicated_regions",
                 "Regions with fewer healthy replicas than intended",
                 count_regions(|region| region.group.is_under_replicated()),

@@ -3,8 +3,8 @@
 use axum::{Extension, Json};
 use zinc_flux_api::{
     CallerLoad, ClusterProblem, ClusterStatus, CommandOverload, DegradedLink, DuplicateAccount,
-    GroupState, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus, Severity,
-    ShardStatus,
+    FrequentCheckpoint, GroupState, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus,
+    Severity, ShardStatus,
 };
 use zinc_flux_cluster::control::{
     self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
@@ -60,6 +60,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
         is_partial: status.is_partial,
         tolerates_zone_loss: None,
         problems: Vec::new(),
+        hints: Vec::new(),
         topology_changes: status
             .topology_changes
             .iter()
@@ -68,6 +69,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
     };
     encoded_status.tolerates_zone_loss =
         (encoded_status.count_zone_exposed_groups()).map(|group_count| group_count == 0);
+    encoded_status.hints = encoded_status.list_hints();
     encoded_status.problems = encoded_status.list_problems();
     // The other problems of a frozen world follow from this one, and their remedies do not apply.
     if let Some(freeze) = session.server.node.inspect_core(|core| core.get_freeze()) {
@@ -181,6 +183,11 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         blocked_receivers: (status.iter().flat_map(|status| &status.blocked_receivers))
             .map(|region| region.0)
             .collect(),
+        frequent_checkpoints: (status
+            .iter()
+            .flat_map(|status| &status.frequent_checkpoints))
+        .map(|checkpoint| encode_checkpoint(registry, checkpoint))
+        .collect(),
         degraded_links: links.map(|link| encode_link(registry, link)).collect(),
         command_overload: (status.and_then(|status| status.command_overload.as_deref()))
             .filter(|_| region.group.leader.is_some())
@@ -197,6 +204,20 @@ fn encode_overload(overload: &zinc_flux_cluster::CommandOverload) -> CommandOver
             commands_per_s,
         }))
         .collect(),
+    }
+}
+
+fn encode_checkpoint(
+    registry: Registry<'_>,
+    checkpoint: &zinc_flux_ledger::FrequentCheckpoint,
+) -> FrequentCheckpoint {
+    let definition = registry.0.get(usize::from(checkpoint.quantity.0));
+    FrequentCheckpoint {
+        quantity: registry.get_label(checkpoint.quantity),
+        checkpoint_group: definition.map_or(0, |definition| definition.checkpoint_group),
+        cause: checkpoint.cause,
+        tick_percent: checkpoint.tick_percent,
+        bytes_per_tick: checkpoint.bytes_per_tick,
     }
 }
 

@@ -293,3 +293,35 @@ async fn feed_shows_the_refusal_of_an_unknown_quantity() {
     assert_eq!(page["entries"][0]["operations"][0]["quantity"], "#7");
     assert!(!page["entries"][0]["refusal"].is_null());
 }
+
+#[tokio::test]
+async fn status_names_the_setting_that_avoids_frequent_checkpoints() {
+    let cluster = HttpCluster::start(1);
+    let (ore, client) = (QuantityId(0), &cluster.client);
+    // A spring feeds a drain that takes more per tick than its cell held at the checkpoint.
+    let list_hints_after_ticks = async || {
+        for _ in 0..10 {
+            if let Ok(mut tick) = cluster.nodes[0].begin_tick(zinc_flux::RegionId(2)) {
+                let amount = 2 * INITIAL_CELL_UNITS;
+                tick.apply_sources(ore, "spring", 5, &[amount]).unwrap();
+                (tick.apply_deltas(ore, 5, &[-(amount as i64), amount as i64])).unwrap();
+                tick.apply_sinks(ore, "drain", 6, &[amount]).unwrap();
+                tick.commit().unwrap();
+            }
+        }
+        let status = client.get_status().await.unwrap();
+        assert_eq!(status.list_hints(), status.hints);
+        status.hints
+    };
+    poll_until(async || {
+        list_hints_after_ticks().await.iter().any(|hint| {
+            hint.regions == [2] && hint.message.contains("set-checkpoint-mode ore covered")
+        })
+    })
+    .await;
+    let mode = zinc_flux::CheckpointMode::Covered;
+    client.set_checkpoint_mode("ore", mode).await.unwrap();
+    poll_until(async || list_hints_after_ticks().await.is_empty()).await;
+    let (_, world) = cluster.get_json("/v1/world").await;
+    assert_eq!(world["quantities"][0]["checkpoint_mode"], "covered");
+}
