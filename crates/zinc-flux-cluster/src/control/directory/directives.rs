@@ -65,10 +65,12 @@ impl DirectivePlanner {
         group: GroupId,
         is_delayed: bool,
     ) -> Option<Directive> {
+        let report = observations.get_group_report(group)?;
+        // The move of a group with a failed voter is also its repair.
+        let is_delayed = is_delayed && report.reaches_all_voters;
         let directive = (!is_delayed)
             .then(|| self.choose_directive(view, observations, group))
             .flatten();
-        let report = observations.get_group_report(group)?;
         (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
         (self.moves).record_report(view, observations, group, is_delayed);
         directive
