@@ -1,0 +1,33 @@
+# Replacing a voter, and ending a move
+
+**Problem.** A dead node was replaced after 11 s, and a second failure in its replica set within that time needed an operator. A node that
+crashed a second after each start was never replaced. A move to an unreachable target, or beside followers without a host, never ended, and
+blocked the replacement of a dead voter (N583).
+
+## When a node is dead
+
+The directory's silence alone cannot be trusted after 2 s, because the directory may be the one that is cut off or overloaded. The group's
+leader must report the same node as silent. The former condition, that it does not replicate to all voters, would have
+replaced a node that the directory missed because another voter was slow.
+
+| Decision | Alternative | Why not |
+|---|---|---|
+| A stopping node tells its partners, whose reports then omit it for 10 s | It tells only the directory | A rolling restart also restarts the directory's leader, and its successor would know nothing |
+| Two crashes within 60 s are a loop, by the boot IDs in the reports | Sum the silent time | A node that is back within a second is never silent for a round, and still takes part in no commit |
+| A substitute must have reported within 1.1 s | Any live node | A node is live for 2.5 s, so the other nodes of the dead machine would qualify |
+
+Zirconia on 200 processes and 12 cores of a shared machine, with the `dev` profile, regained its replicas 3.3 s after the loss of a machine.
+A run in which the machine died during packing took 9.0 s. Packing delays the start of its moves, and that delay also held back their repairs;
+it now ends when a voter fails.
+
+## Abandoning a move
+
+The placement returns to the present voters, which then get the ordinary repair. The failed targets go last among the substitutes, and are not excluded,
+because one of them may be the only machine left.
+
+The first version took a target's silence for unreachability. A target with syncs of 900 ms was then abandoned, since it gets no heartbeats
+before it is a learner, and answers the request for a replica only after its syncs. The leader now probes it. That
+failure also showed that `/readyz` passed during the joint configuration that promotes a node which had been about to be replaced.
+
+The directory does not know which nodes have a host. A drain whose leader has only followers without one may therefore first choose a
+substitute without one, and takes another minute.
