@@ -40,7 +40,7 @@ class LocalNode:
         self.node_id: int = entry["id"]
         self.command_prefix: list[str] = []
         self._command: list[str] = entry["command"]
-        self._data_dir = Path(entry["data_dir"])
+        self._data_dir = self._root_dir = Path(entry["data_dir"])
         self._copy_dir = self._data_dir.with_suffix(".copy")
         self._log_path = self._data_dir.parent / "logs" / f"node-{self.node_id}.log"
         self._history = history
@@ -87,7 +87,7 @@ class LocalNode:
 
     def enter_successor(self, world_id: str) -> None:
         """Directs disk faults to the data of the world `world_id`, which a salvage has created."""
-        self._data_dir /= world_id
+        self._data_dir = self._root_dir / world_id
 
     def modify_disk(self, modify: Callable[[], object]) -> None:
         """Kills the node, so that `modify` has exclusive access to its data directory."""
