@@ -2,7 +2,6 @@
 //!
 //! Invariant: one slow second, however slow, does not raise a sustained delay.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,8 +10,12 @@ const WINDOW_DURATION: Duration = Duration::from_secs(1);
 const BUCKET_DURATION: Duration = Duration::from_micros(500);
 /// The last bucket also counts every longer sample.
 const BUCKET_COUNT: usize = 1024;
-/// A node with fewer timers in a window would miss most pauses.
-const MIN_TIMER_COUNT: u32 = 8;
+/// The period of the timer whose lateness is measured. It is no multiple of a common frame.
+const PROBE_INTERVAL: Duration = Duration::from_millis(47);
+/// The timer stops this long after a sync, so that it seldom wakes an idle node.
+const PROBE_DURATION: Duration = Duration::from_millis(500);
+/// The timer starts once two syncs are this close.
+const MAX_BUSY_SYNC_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One kind of delay of a node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,15 +31,14 @@ pub(crate) struct Delay {
 pub(crate) struct NodeDelays {
     /// The 95th percentile of the time from a fast tick's due time to its commit.
     pub tick: Option<Delay>,
-    /// The lateness of the third latest timer of a second, which shows CPU steal.
+    /// The third highest lateness of a periodic timer in a second, which shows CPU steal.
     pub timer: Option<Delay>,
     /// The median duration of a sync.
     pub sync: Option<Delay>,
 }
 
-/// Returns how many of a window's `sample_count` samples may exceed its delay, or `None` if they
-/// are too few.
-type CountOutliers = fn(sample_count: u32) -> Option<u32>;
+/// Returns how many of a window's `sample_count` samples may exceed its delay.
+type CountOutliers = fn(sample_count: u32) -> u32;
 
 struct DelayMeter {
     count_outliers: CountOutliers,
@@ -82,7 +84,7 @@ impl DelayMeter {
     }
 
     fn compute_window_delay(&self) -> Option<Duration> {
-        let outlier_count = (self.count_outliers)(self.sample_counts.iter().sum())?;
+        let outlier_count = (self.count_outliers)(self.sample_counts.iter().sum());
         let mut slower_count = 0;
         let index = self.sample_counts.iter().rposition(|count| {
             slower_count += count;
@@ -109,20 +111,20 @@ pub(crate) struct DelayMeters {
     ticks: DelayMeter,
     timers: DelayMeter,
     syncs: DelayMeter,
-    /// The timeout that the driver was last given.
-    timer_due_time: Cell<Option<Duration>>,
+    probe_time: Option<Duration>,
+    probe_end_time: Duration,
     sync_start_time: Duration,
 }
 
 impl Default for DelayMeters {
     fn default() -> Self {
         Self {
-            ticks: DelayMeter::new(|count| Some(count / 20)),
-            // A pause delays one timer, however many the node has.
-            timers: DelayMeter::new(|count| (count >= MIN_TIMER_COUNT).then_some(2)),
+            ticks: DelayMeter::new(|count| count / 20),
+            timers: DelayMeter::new(|_| 2),
             // Hedging hides single slow syncs.
-            syncs: DelayMeter::new(|count| Some(count / 2)),
-            timer_due_time: Cell::new(None),
+            syncs: DelayMeter::new(|count| count / 2),
+            probe_time: None,
+            probe_end_time: Duration::ZERO,
             sync_start_time: Duration::ZERO,
         }
     }
@@ -134,22 +136,26 @@ impl DelayMeters {
         self.ticks.record_sample(now, delay);
     }
 
-    /// Records that the driver is asked to run the node at `due_time`.
-    pub fn expect_timer(&self, now: Duration, due_time: Duration) {
-        if due_time > now {
-            self.timer_due_time.set(Some(due_time));
-        }
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.probe_time
     }
 
-    /// Records that the node runs, for its timer or for an earlier input.
+    /// Records that the node runs, for a timer or for an input.
     pub fn record_run(&mut self, now: Duration) {
-        if let Some(delay) = (self.timer_due_time.take()).and_then(|time| now.checked_sub(time)) {
-            self.timers.record_sample(now, delay);
+        if let Some(due_time) = self.probe_time.take_if(|time| *time <= now) {
+            self.timers.record_sample(now, now - due_time);
+            // A timer that restarted at the end of a pause could miss all periodic pauses.
+            let period_count = (now - due_time).div_duration_f64(PROBE_INTERVAL) as u32 + 1;
+            let next_time = due_time + PROBE_INTERVAL * period_count;
+            self.probe_time = (due_time < self.probe_end_time).then_some(next_time);
         }
     }
 
     pub fn begin_sync(&mut self, now: Duration) {
-        self.sync_start_time = now;
+        if now < std::mem::replace(&mut self.sync_start_time, now) + MAX_BUSY_SYNC_INTERVAL {
+            self.probe_time.get_or_insert(now + PROBE_INTERVAL);
+            self.probe_end_time = now + PROBE_DURATION;
+        }
     }
 
     pub fn finish_sync(&mut self, now: Duration) {
@@ -178,7 +184,7 @@ mod tests {
         for is_slow in is_slow.chain([true]) {
             let delay = Duration::from_millis(if is_slow { 20 } else { 2 });
             meters.record_tick(now, delay);
-            meters.expect_timer(Duration::ZERO, now - delay);
+            meters.probe_time = Some(now - delay);
             meters.record_run(now);
             meters.begin_sync(now - delay);
             meters.finish_sync(now);
@@ -200,6 +206,22 @@ mod tests {
         assert_eq!(measure_delays_us(&[51, 0, 51], 0), [slow; 3]);
         assert_eq!(measure_delays_us(&[0, 0, 100], 0), [fast; 3]);
         assert_eq!(measure_delays_us(&[100, 100, 0, 0], 0), [fast; 3]);
+    }
+
+    #[test]
+    fn timer_runs_only_while_syncs_are_frequent() {
+        let mut meters = DelayMeters::default();
+        for time_ms in [1000, 2000] {
+            meters.begin_sync(Duration::from_millis(time_ms));
+        }
+        assert_eq!(meters.get_next_timeout(), None);
+        meters.begin_sync(Duration::from_millis(2050));
+        let due_times = std::iter::from_fn(|| {
+            meters
+                .get_next_timeout()
+                .inspect(|&time| meters.record_run(time))
+        });
+        assert_eq!(due_times.take(100).count(), 11);
     }
 
     #[test]

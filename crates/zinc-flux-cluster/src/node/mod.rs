@@ -224,6 +224,7 @@ impl NodeCore {
             self.context.slices.get_next_timeout(),
             self.regions.get_next_timeout(),
             self.regions.frame_clock.get_next_timeout(),
+            self.regions.delay_meters.get_next_timeout(),
             self.control.get_next_timeout(),
             self.shards.get_next_timeout(self.context.now.monotonic),
             self.account_locator.get_next_timeout(),
@@ -233,9 +234,6 @@ impl NodeCore {
             .flatten()
             .min()
             .filter(|_| self.fatal_error.is_none())
-            .inspect(|&time| {
-                (self.regions.delay_meters).expect_timer(self.context.now.monotonic, time)
-            })
     }
 
     /// Returns how long the driver may leave inbound frames unread, which is zero if commits are slow.

@@ -1,5 +1,6 @@
 //! Placement when some nodes run their ticks late.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ fn start_world(node_count: u32, configure_node: fn(&mut CoreConfig)) -> TestClus
     for region in &mut Arc::make_mut(&mut plan).definition.regions[..6] {
         region.tick_rate = TickRate::try_from(60.0).unwrap();
     }
+    Arc::make_mut(&mut plan).initial_leaders = (0..2 * node_count)
+        .map(|region| NodeId(region / 2))
+        .collect();
     cluster.tick_costs = (0..6)
         .map(|region| (RegionId(region), Duration::from_micros(100)))
         .collect();
@@ -38,22 +42,64 @@ fn list_fast_leaders(cluster: &mut TestCluster) -> Vec<u32> {
 }
 
 #[test]
-fn fast_regions_leave_a_slow_node_together_and_do_not_return() {
+fn partners_take_over_the_regions_of_a_slow_node_for_as_long_as_it_is_slow() {
     let mut cluster = start_world(9, |_| {});
     cluster.nodes[1].stall_ms = STALL_MS;
-    cluster.wait_until(5, |cluster| {
-        let leaders = [2, 3].map(|region| cluster.find_leader(RegionId(region)));
-        leaders[0] == leaders[1] && leaders[0] > Some(2)
+    let has_left = |cluster: &mut TestCluster| {
+        [2, 3].map(|region| cluster.find_leader(RegionId(region))) == [Some(0), Some(2)]
+    };
+    cluster.wait_until(5, has_left);
+    let version = cluster.get_core(0).get_cluster_view().version;
+    cluster.run_for(Duration::from_secs(200));
+    assert!(has_left(&mut cluster));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn the_second_slow_disk_of_a_set_is_replaced_and_common_slow_disks_are_not() {
+    let mut cluster = start_world(9, |_| {});
+    let version = cluster.get_core(0).get_cluster_view().version;
+    let set_latency = |cluster: &mut TestCluster, nodes: Range<usize>, latency_ms| {
+        nodes.for_each(|node| cluster.nodes[node].sync_latency = Duration::from_millis(latency_ms));
+    };
+    for latency_ms in [200, 0] {
+        set_latency(&mut cluster, 0..9, latency_ms);
+        cluster.run_for(Duration::from_secs(15));
+    }
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+    set_latency(&mut cluster, 1..3, 200);
+    cluster.run_for(Duration::from_secs(10));
+    let is_slow = |node: &&NodeId| (1..3).contains(&node.0);
+    let view = cluster.get_core(0).get_cluster_view().clone();
+    for (&id, region) in view.regions.iter().take(6) {
+        assert!(!is_slow(&&NodeId(cluster.find_leader(id).unwrap())));
+        assert!(!is_slow(&&region.nodes[0]) && region.nodes.iter().filter(is_slow).count() == 1);
+    }
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn a_region_whose_physics_exceeds_its_frame_gets_its_own_node() {
+    let mut cluster = start_world(9, |_| {});
+    (cluster.tick_costs).insert(RegionId(2), Duration::from_millis(50));
+    cluster.wait_until(10, |cluster| {
+        let leaders = Vec::from_iter((0..18).map(|region| cluster.find_leader(RegionId(region))));
+        leaders
+            .iter()
+            .filter(|&&leader| leader == leaders[2])
+            .count()
+            == 1
     });
-    cluster.run_for(Duration::from_secs(100));
-    let regions = &cluster.get_core(0).get_cluster_view().regions;
-    assert!(
-        regions
-            .values()
-            .take(6)
-            .all(|region| region.nodes[0] != NodeId(1))
+    cluster.run_for(Duration::from_secs(40));
+    let leaders = list_fast_leaders(&mut cluster);
+    assert_eq!(
+        leaders
+            .iter()
+            .filter(|&&leader| leader == leaders[2])
+            .count(),
+        1
     );
-    assert!(!regions[&RegionId(2)].nodes.contains(&NodeId(1)));
     cluster.assert_balanced(0);
 }
 

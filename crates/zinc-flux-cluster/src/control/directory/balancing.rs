@@ -1,6 +1,9 @@
 //! Decides when regions move for their load: off slow nodes, into packed sets and between leaders.
 //!
-//! Invariant: balancing moves only healthy groups that have not moved recently.
+//! Invariant: only a slow or overloaded leader makes a region move beyond the budget, or before
+//! its cooldown has ended.
+
+mod move_budget;
 
 use std::time::Duration;
 
@@ -13,6 +16,7 @@ use super::slow_nodes::SlowNodes;
 use crate::control::observations::Observations;
 use crate::control::placement::{Planner, RegionLoad};
 use crate::message::{ClusterView, ReplicaNodes};
+use move_budget::MoveBudget;
 
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
@@ -28,8 +32,6 @@ const REGIONS_PER_UNSETTLED_GROUP: usize = 50;
 const PACKING_MOVE_DELAY: Duration = Duration::from_secs(3);
 /// The time between the starts of two packing moves to one node.
 const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
-/// The time from the start of a move until the tick latency of its target no longer shows it.
-const MOVE_SETTLING_TIME: Duration = Duration::from_secs(6);
 
 pub(super) struct Balancer {
     is_paused_for_download: bool,
@@ -42,6 +44,7 @@ pub(super) struct Balancer {
     /// When each planned packing move may begin.
     move_start_times: FxHashMap<GroupId, Duration>,
     slow_nodes: SlowNodes,
+    budget: MoveBudget,
 }
 
 impl Balancer {
@@ -55,7 +58,8 @@ impl Balancer {
             meters: FxHashMap::default(),
             change_times: FxHashMap::default(),
             move_start_times: FxHashMap::default(),
-            slow_nodes: SlowNodes::new(),
+            slow_nodes: SlowNodes::default(),
+            budget: MoveBudget::default(),
         }
     }
 
@@ -94,28 +98,91 @@ impl Balancer {
         !self.is_paused_for_download && now >= self.catch_up_end_time
     }
 
-    /// Adds this round's moves to `planner`.
+    /// Tells `planner` which nodes are slow.
+    pub fn mark_slow_nodes(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        region_loads: &[RegionLoad],
+        planner: &mut Planner,
+    ) {
+        for node in (self.slow_nodes).update_verdicts(view, observations, region_loads) {
+            planner.mark_slow(node);
+        }
+    }
+
+    /// Adds this round's moves to `planner`. Without `is_balancing`, it adds only the urgent ones.
     pub fn plan_moves(
         &mut self,
         view: &ClusterView,
         observations: &Observations,
         planner: &mut Planner,
+        is_balancing: bool,
     ) {
-        let now = observations.now;
         let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
             self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
         };
         let max_move_count = (4 + view.members.len() / 32)
             .saturating_sub(view.iter_groups().filter(is_moving).count());
-        let move_count = (self.slow_nodes).plan_moves(view, observations, planner, max_move_count);
-        let max_move_count = max_move_count - move_count;
+        let change_count = planner.get_changes().len();
+        self.plan_urgent_moves(view, observations, planner, max_move_count);
+        if is_balancing {
+            let urgent_count = planner.get_changes().len() - change_count;
+            let max_move_count = max_move_count.saturating_sub(urgent_count);
+            self.plan_budgeted_moves(view, observations, planner, max_move_count);
+        }
+    }
+
+    fn plan_urgent_moves(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        planner: &mut Planner,
+        max_move_count: usize,
+    ) {
+        let may_copy = !self.is_paused_for_download;
+        for group in planner.plan_evacuation(may_copy, max_move_count) {
+            self.slow_nodes.record_move(observations.now, group);
+        }
+        for (shard, placement) in view.iter_shards() {
+            let (group, nodes) = (shard.get_group(), &placement.nodes);
+            if placement.is_created && observations.is_placed_on(group, nodes) {
+                planner.plan_shard_evacuation(group, nodes);
+            }
+        }
+        planner.plan_isolation(may_copy, max_move_count);
+    }
+
+    fn plan_budgeted_moves(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        planner: &mut Planner,
+        max_move_count: usize,
+    ) {
+        let now = observations.now;
+        self.budget.refill(now, view.regions.len());
+        let budgeted_count = max_move_count.min(self.budget.count_remaining_moves());
         let unsettled_count = (view.iter_groups())
             .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))
             .count();
-        let is_stable = now >= self.slow_nodes.resume_time
-            && unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
-        self.stagger_moves(now, planner.plan_packing(max_move_count, is_stable));
-        planner.plan_moves(max_move_count);
+        let is_stable = unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
+        let earlier_changes = planner.get_changes().clone();
+        planner.plan_relief(budgeted_count);
+        let consolidation_count = self.budget.count_consolidation_moves(now);
+        let has_surplus =
+            planner.plan_consolidation(if is_stable { consolidation_count } else { 0 });
+        self.budget.record_surplus(now, has_surplus);
+        let packing_moves = (planner.get_changes().iter())
+            .filter(|(group, _)| !earlier_changes.contains_key(group))
+            .map(|(&group, nodes)| (group, nodes[0]));
+        self.stagger_moves(now, packing_moves);
+        let packed_count = planner.get_changes().len() - earlier_changes.len();
+        planner.plan_moves(match planner.has_overloaded_node() {
+            true => max_move_count,
+            false => budgeted_count.saturating_sub(packed_count),
+        });
+        (self.budget).spend_moves(planner.get_changes().len() - earlier_changes.len());
     }
 
     /// Returns whether `group` is healthy on `nodes`, and has not moved recently.
@@ -131,16 +198,12 @@ impl Balancer {
     }
 
     /// Spreads `moves` over time, because a node that receives many snapshots at once misses ticks.
-    fn stagger_moves(&mut self, now: Duration, moves: Vec<(GroupId, NodeId)>) {
+    fn stagger_moves(&mut self, now: Duration, moves: impl Iterator<Item = (GroupId, NodeId)>) {
         let first_time = now + PACKING_MOVE_DELAY;
         let mut next_times = FxHashMap::default();
         for (group, target) in moves {
             let time = next_times.entry(target).or_insert(first_time);
             self.move_start_times.insert(group, *time);
-            if *time > first_time + 2 * PACKING_MOVE_INTERVAL {
-                let resume_time = &mut self.slow_nodes.resume_time;
-                *resume_time = (*time + MOVE_SETTLING_TIME).max(*resume_time);
-            }
             *time += PACKING_MOVE_INTERVAL;
         }
     }
@@ -161,7 +224,10 @@ impl Balancer {
                 meter.record_status(observations.now, status);
             }
             RegionLoad {
-                tick_load: meter.tick_load,
+                leader: (observations.get_leader(group)).filter(|_| {
+                    !region.is_pinned && observations.is_placed_on(group, &region.nodes)
+                }),
+                command_load: meter.command_load,
                 demand: meter.demand,
                 is_measured: meter.is_measured(),
                 is_movable,

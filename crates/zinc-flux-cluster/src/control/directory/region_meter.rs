@@ -14,8 +14,8 @@ const BYTES_PER_ACCOUNT: u64 = 512;
 /// The measurements of one region. They outlast its leaders.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RegionMeter {
-    /// The smoothed time in ticks, as a fraction of one core.
-    pub tick_load: f64,
+    /// The time in commands, as a fraction of one core. It rises at once, and falls smoothly.
+    pub command_load: f64,
     /// The smoothed duration of one tick; zero until a leader has reported one.
     tick_cost: Duration,
     commands_per_s: f64,
@@ -45,18 +45,20 @@ impl RegionMeter {
             };
             self.tick_cost = Duration::from_secs_f64(smooth(previous_cost_s, cost_s));
         }
-        self.tick_load = self.tick_cost.div_duration_f64(period);
         if let Some((time, count)) = self.command_sample.replace((now, status.command_count))
             && now > time
         {
             let rate =
                 status.command_count.saturating_sub(count) as f64 / (now - time).as_secs_f64();
             self.commands_per_s = smooth(self.commands_per_s, rate);
+            let load = rate * COMMAND_COST.as_secs_f64();
+            self.command_load = smooth(self.command_load, load).max(load);
         }
         let value_count = u64::from(status.cell_count) * u64::from(status.quantity_count);
         let state_bytes = value_count * size_of::<u64>() as u64
             + u64::from(status.account_count) * BYTES_PER_ACCOUNT;
-        let load = self.tick_load + self.commands_per_s * COMMAND_COST.as_secs_f64();
+        let load = self.tick_cost.div_duration_f64(period)
+            + self.commands_per_s * COMMAND_COST.as_secs_f64();
         self.demand = Demand::for_region(period, self.tick_cost, load, state_bytes);
     }
 }

@@ -53,21 +53,24 @@ impl Scheduler {
         let mut region_loads = self.balancer.update_region_loads(view, observations);
         let moves = &mut self.directives.moves;
         for (region, load) in view.regions.keys().zip(&mut region_loads) {
-            load.is_movable &= !moves.is_backing_off(now, GroupId(region.0));
+            if moves.is_backing_off(now, GroupId(region.0)) {
+                (load.is_movable, load.leader) = (false, None);
+            }
         }
         self.healer.record_sizes(view, &region_loads);
         let get_availability = |node| self.healer.get_availability(view, observations, node);
         let max_fast_region_count = self.balancer.max_fast_region_count;
         let mut planner =
             Planner::new(view, &region_loads, max_fast_region_count, get_availability);
+        (self.balancer).mark_slow_nodes(view, observations, &region_loads, &mut planner);
         let topology = Topology::new(&view.members);
         let limits = self.healer.build_limits(view, observations, &topology);
         let repairs =
             (self.healer).list_repairs(view, observations, &topology, limits.rack_count, moves);
         planner.plan_repairs(&repairs, &limits);
         let repaired_groups = FxHashSet::from_iter(planner.iter_changed_groups());
-        if is_balancing {
-            self.balancer.plan_moves(view, observations, &mut planner);
+        if self.healer.has_all_reports(now) {
+            (self.balancer).plan_moves(view, observations, &mut planner, is_balancing);
         }
         let mut changes = planner.into_changes();
         let is_movable =

@@ -1,175 +1,256 @@
-//! Finds the nodes whose ticks commit much later than those of the others.
+//! Finds the machines whose ticks, timers or syncs are much later than those of the others.
 //!
 //! Invariant: the same node or region causes moves at exponentially growing intervals, so a delay
 //! that follows a region, or a node that is slow only under load, cannot make placement oscillate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::control::observations::Observations;
-use crate::control::placement::Planner;
+use crate::control::placement::{HIGH_LOAD, RegionLoad};
+use crate::delay_meter::{Delay, NodeDelays};
 use crate::message::{ClusterView, MAX_FAST_TICK_PERIOD};
 use crate::request::compute_backoff;
 
 /// A slow node's delay exceeds this multiple of the median node's.
 const MIN_DELAY_RATIO: u32 = 2;
-/// The median is the highest of this many rounds, because nodes do not recover from a common delay
-/// in the same second.
-const MEDIAN_ROUND_COUNT: usize = 3;
+/// The median is that of the nodes with fast regions, if two of them would be a clear minority.
+const MIN_REFERENCE_NODE_COUNT: usize = 5;
 /// At most one member in this many is slow. A more common delay is not a fault of the nodes.
-const MEMBERS_PER_SLOW_NODE: usize = 4;
-/// The same share of the nodes with fast regions may be slow, or this many if that is more.
+const MEMBERS_PER_SLOW_NODE: usize = 3;
+/// The same share of the nodes with replicas may be slow, or this many if that is more.
 const MIN_SLOW_NODE_LIMIT: usize = 4;
+/// The cores in commands above which a node may delay its own timers and syncs.
+const HIGH_COMMAND_LOAD: f64 = 0.25;
 /// The time for which a slow node receives no region to lead, at first.
 const MIN_NODE_PENALTY: Duration = Duration::from_secs(120);
-/// The time before a region leaves a second slow node.
+/// A penalty also lasts this long after the node's latest delay.
+const RECOVERY_TIME: Duration = Duration::from_secs(30);
+/// The time for which a region that has left a slow node explains the delay of its next leader.
 const MIN_REGION_PENALTY: Duration = Duration::from_secs(30);
+/// The least time from the decision to move a region until its new leader can report its delay.
+const MIN_MEASUREMENT_TIME: Duration = Duration::from_millis(2500);
 /// The longest penalty, and the time after its end at which a penalty is forgotten.
 const MAX_PENALTY: Duration = Duration::from_secs(3600);
 
-/// The end time and the count of each key's penalties.
-struct Penalties<Key> {
-    min_duration: Duration,
-    entries: BTreeMap<Key, (Duration, u32)>,
+#[derive(Clone, Copy, Default)]
+struct Penalty {
+    start_time: Duration,
+    end_time: Duration,
+    count: u32,
 }
 
-impl<Key: Copy + Ord> Penalties<Key> {
-    fn new(min_duration: Duration) -> Self {
-        Self {
-            min_duration,
-            entries: BTreeMap::new(),
-        }
-    }
-
-    fn is_active(&self, now: Duration, key: Key) -> bool {
-        (self.entries.get(&key)).is_some_and(|&(end_time, _)| now < end_time)
-    }
-
-    fn list_active_keys(&self, now: Duration) -> impl Iterator<Item = Key> {
-        (self.entries.keys().copied()).filter(move |&key| self.is_active(now, key))
-    }
-
-    /// Does nothing while a penalty of `key` is active.
-    fn begin_penalty(&mut self, now: Duration, key: Key) {
-        self.entries
-            .retain(|_, (end_time, _)| now < *end_time + MAX_PENALTY);
-        let (end_time, count) = self.entries.entry(key).or_default();
-        if now >= *end_time {
-            *count += 1;
-            *end_time = now + compute_backoff(self.min_duration, MAX_PENALTY, *count);
+impl Penalty {
+    /// Does nothing while the penalty is active.
+    fn begin(&mut self, now: Duration, min_duration: Duration) {
+        if now >= self.end_time {
+            (self.start_time, self.count) = (now, self.count + 1);
+            self.end_time = now + compute_backoff(min_duration, MAX_PENALTY, self.count);
         }
     }
 }
 
+/// What a node holds, and what it reports of the delays that its own regions do not explain.
+#[derive(Default)]
+struct NodeSummary {
+    delays: NodeDelays,
+    has_fast_replica: bool,
+    /// The followers of the fast regions that it leads.
+    followers: BTreeSet<NodeId>,
+    led_load: f64,
+    command_load: f64,
+}
+
+#[derive(Default)]
 pub(super) struct SlowNodes {
-    nodes: Penalties<NodeId>,
-    regions: Penalties<GroupId>,
-    /// The median delays of the latest rounds, newest first.
-    median_delays: [Duration; MEDIAN_ROUND_COUNT],
-    previous_outliers: Vec<NodeId>,
-    /// No node becomes slow before this time, because the moves under way delay their targets.
-    pub resume_time: Duration,
+    node_penalties: BTreeMap<NodeId, Penalty>,
+    region_penalties: FxHashMap<GroupId, Penalty>,
+    previous_outliers: BTreeSet<NodeId>,
 }
 
 impl SlowNodes {
-    pub fn new() -> Self {
-        Self {
-            nodes: Penalties::new(MIN_NODE_PENALTY),
-            regions: Penalties::new(MIN_REGION_PENALTY),
-            median_delays: Default::default(),
-            previous_outliers: Vec::new(),
-            resume_time: Duration::ZERO,
-        }
+    /// Records that `group` leaves a slow node.
+    pub fn record_move(&mut self, now: Duration, group: GroupId) {
+        (self.region_penalties.entry(group).or_default()).begin(now, MIN_REGION_PENALTY);
     }
 
-    /// Marks the slow nodes in `planner`, and plans at most `max_move_count` moves of the regions
-    /// that they delay by over half of a tick period. A region stays if the median node would delay
-    /// it by a whole period. Returns the number of moves.
-    pub fn plan_moves(
+    /// Judges the latest reports, and returns the slow nodes. `region_loads` is in order of ID.
+    pub fn update_verdicts(
         &mut self,
         view: &ClusterView,
         observations: &Observations,
-        planner: &mut Planner,
-        max_move_count: usize,
-    ) -> usize {
+        region_loads: &[RegionLoad],
+    ) -> Vec<NodeId> {
         let now = observations.now;
-        let delays: Vec<_> = (view.members.keys())
-            .filter_map(|&node| Some((compute_delay(observations, node)?, node)))
-            .collect();
-        let max_node_count = (delays.len() / MEMBERS_PER_SLOW_NODE)
+        (self.node_penalties).retain(|_, penalty| now < penalty.end_time + MAX_PENALTY);
+        (self.region_penalties).retain(|_, penalty| now < penalty.end_time + MAX_PENALTY);
+        let (summaries, min_period) = self.summarize_nodes(view, observations, region_loads);
+        let mut outliers = self.find_outliers(now, &summaries, min_period);
+        // In one round, a node may just be the first to report a common delay.
+        let previous_outliers = std::mem::replace(&mut self.previous_outliers, outliers.clone());
+        outliers.retain(|node| previous_outliers.contains(node));
+        let max_slow_count = (summaries.len() / MEMBERS_PER_SLOW_NODE)
             .max(MIN_SLOW_NODE_LIMIT)
             .min((view.iter_members().count() / MEMBERS_PER_SLOW_NODE).max(1));
-        let mut sources = Vec::new();
-        let (median_delay, mut outliers) = self.update_outliers(delays);
-        if now < self.resume_time {
-            outliers.clear();
-        }
-        for (delay, node) in outliers {
-            let is_delayed = |group: &GroupId| {
-                let status = observations.get_region_status(*group);
-                status.is_some_and(|status| {
-                    (median_delay..=MAX_FAST_TICK_PERIOD.min(2 * delay))
-                        .contains(&status.tick_rate.get_period())
-                }) && planner.is_movable(*group)
-                    && !self.regions.is_active(now, *group)
-            };
-            let groups = observations.get_led_groups(node).iter().copied();
-            let groups: Vec<_> = groups.filter(is_delayed).collect();
-            let is_admitted = self.nodes.is_active(now, node)
-                || self.nodes.list_active_keys(now).count() < max_node_count;
-            if !groups.is_empty() && is_admitted {
-                self.nodes.begin_penalty(now, node);
-                sources.push((node, delay, groups));
+        for nodes in group_by_machine(view, &summaries, &outliers) {
+            let slow_count = (summaries.keys().filter(|&&node| self.is_slow(now, node))).count();
+            let is_known = nodes.iter().any(|&node| self.is_slow(now, node));
+            if !is_known {
+                if slow_count >= max_slow_count {
+                    continue;
+                }
+                let machine = &view.members[&nodes[0]].descriptor.machine;
+                let delays = (nodes.iter().find(|node| outliers.contains(node)))
+                    .map(|node| summaries[node].delays);
+                tracing::warn!(machine, ?nodes, ?delays, "moving regions off slow nodes");
+            }
+            for node in nodes {
+                let penalty = self.node_penalties.entry(node).or_default();
+                penalty.begin(now, MIN_NODE_PENALTY);
+                penalty.end_time = penalty.end_time.max(now + RECOVERY_TIME);
             }
         }
-        (self.nodes.list_active_keys(now)).for_each(|node| planner.mark_slow(node));
-        (self.regions.list_active_keys(now)).for_each(|group| planner.exempt_region(group));
-        let mut move_count = 0;
-        for (node, delay, mut groups) in sources {
-            groups.truncate(max_move_count - move_count);
-            let moved_groups = planner.plan_evacuation(node, &groups);
-            if !moved_groups.is_empty() {
-                let region_count = moved_groups.len();
-                tracing::warn!(%node, ?delay, region_count, "moving fast regions off a slow node");
-            }
-            for group in moved_groups {
-                self.regions.begin_penalty(now, group);
-                move_count += 1;
-            }
-        }
-        move_count
+        let nodes = self.node_penalties.keys().copied();
+        nodes.filter(|&node| self.is_slow(now, node)).collect()
     }
 
-    /// Returns the median delay, and the nodes whose delay is an outlier for the second round in a
-    /// row, the slowest first. In one round, a node may just be the first to report a common delay.
-    fn update_outliers(
-        &mut self,
-        mut delays: Vec<(Duration, NodeId)>,
-    ) -> (Duration, Vec<(Duration, NodeId)>) {
-        delays.sort_unstable_by(|first, second| second.cmp(first));
-        self.median_delays.rotate_right(1);
-        self.median_delays[0] = delays
-            .get(delays.len() / 2)
-            .map_or(Duration::ZERO, |&(delay, _)| delay);
-        let median_delay = self.median_delays.into_iter().max().unwrap_or_default();
-        delays.retain(|&(delay, _)| delay > median_delay * MIN_DELAY_RATIO);
-        let outliers = delays.iter().map(|&(_, node)| node).collect();
-        let previous_outliers = std::mem::replace(&mut self.previous_outliers, outliers);
-        delays.retain(|(_, node)| previous_outliers.contains(node));
-        (median_delay, delays)
+    fn is_slow(&self, now: Duration, node: NodeId) -> bool {
+        (self.node_penalties.get(&node)).is_some_and(|penalty| now < penalty.end_time)
+    }
+
+    /// Returns the nodes with replicas, and the shortest tick period of the world.
+    fn summarize_nodes(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        region_loads: &[RegionLoad],
+    ) -> (BTreeMap<NodeId, NodeSummary>, Duration) {
+        let now = observations.now;
+        let (mut summaries, mut min_period) = (BTreeMap::new(), Duration::MAX);
+        for ((&id, region), load) in view.regions.iter().zip(region_loads) {
+            let group = GroupId(id.0);
+            let (Some(leader), Some(status)) = (
+                observations.get_leader(group),
+                observations.get_region_status(group),
+            ) else {
+                continue;
+            };
+            min_period = min_period.min(status.tick_rate.get_period());
+            let is_fast = status.tick_rate.get_period() <= MAX_FAST_TICK_PERIOD;
+            for &node in &region.nodes {
+                let summary = summaries.entry(node).or_insert_with(|| NodeSummary {
+                    delays: (observations.get_live_report(node))
+                        .map_or_else(NodeDelays::default, |report| report.delays),
+                    ..NodeSummary::default()
+                });
+                summary.has_fast_replica |= is_fast;
+                summary.command_load += load.command_load;
+                if node != leader {
+                    continue;
+                }
+                summary.led_load += load.demand.load;
+                if !is_fast {
+                    continue;
+                }
+                summary.followers.extend(&region.nodes);
+                summary.followers.remove(&node);
+                // The physics of a frame would move with the regions, and balancing covers it.
+                if let Some(delay) = &mut summary.delays.tick {
+                    delay.sustained = delay.sustained.saturating_sub(status.tick_cost);
+                }
+                if self.region_penalties.get(&group).is_some_and(|penalty| {
+                    (penalty.start_time + MIN_MEASUREMENT_TIME..penalty.end_time).contains(&now)
+                }) {
+                    (summary.delays.tick, summary.delays.timer) = (None, None);
+                }
+            }
+        }
+        for summary in summaries.values_mut() {
+            if summary.command_load >= HIGH_COMMAND_LOAD {
+                summary.delays = NodeDelays::default();
+            } else if summary.led_load >= HIGH_LOAD {
+                summary.delays.tick = None;
+            }
+        }
+        (summaries, min_period)
+    }
+
+    /// Returns the nodes that are late themselves, and the leaders whose ticks are late although
+    /// their followers are not, as behind a slow network interface.
+    fn find_outliers(
+        &self,
+        now: Duration,
+        summaries: &BTreeMap<NodeId, NodeSummary>,
+        min_period: Duration,
+    ) -> BTreeSet<NodeId> {
+        if min_period > MAX_FAST_TICK_PERIOD {
+            return BTreeSet::new();
+        }
+        let list_nodes = |get_delay| list_delayed_nodes(summaries, min_period / 2, get_delay);
+        let mut outliers = BTreeSet::from_iter(list_nodes(|delays| delays.timer));
+        outliers.extend(list_nodes(|delays| delays.sync));
+        let mut leaders = list_nodes(|delays| delays.tick);
+        leaders.retain(|leader| {
+            let mut followers = summaries[leader].followers.iter();
+            !followers.any(|node| outliers.contains(node) || self.is_slow(now, *node))
+        });
+        outliers.extend(leaders);
+        outliers
     }
 }
 
-/// Returns the tick latency of `node` without the physics of one frame, which would move with the
-/// regions and which the tick load covers.
-fn compute_delay(observations: &Observations, node: NodeId) -> Option<Duration> {
-    let latency = observations.get_live_report(node)?.delays.tick?.sustained;
-    let statuses = (observations.get_led_groups(node).iter())
-        .filter_map(|&group| observations.get_region_status(group));
-    let costs = statuses
-        .filter(|status| status.tick_rate.get_period() <= MAX_FAST_TICK_PERIOD)
-        .map(|status| status.tick_cost);
-    Some(costs.fold(latency, Duration::saturating_sub))
+/// Returns the nodes whose sustained delay exceeds `min_delay`, a multiple of the median node's, and
+/// the median node's peak. The peak covers pauses that all machines have, but in different seconds.
+fn list_delayed_nodes(
+    summaries: &BTreeMap<NodeId, NodeSummary>,
+    min_delay: Duration,
+    get_delay: fn(&NodeDelays) -> Option<Delay>,
+) -> Vec<NodeId> {
+    let delays = Vec::from_iter(
+        (summaries.iter()).filter_map(|(&node, summary)| Some((node, get_delay(&summary.delays)?))),
+    );
+    let mut references = delays.clone();
+    references.retain(|(node, _)| summaries[node].has_fast_replica);
+    if references.len() < MIN_REFERENCE_NODE_COUNT {
+        references.clone_from(&delays);
+    }
+    let find_median = |get_value: fn(&Delay) -> Duration| {
+        let mut values = Vec::from_iter(references.iter().map(|(_, delay)| get_value(delay)));
+        values.sort_unstable_by(|first, second| second.cmp(first));
+        values.get(values.len() / 2).copied().unwrap_or_default()
+    };
+    let threshold = min_delay
+        .max(find_median(|delay| delay.sustained) * MIN_DELAY_RATIO)
+        .max(find_median(|delay| delay.peak));
+    let outliers = (delays.into_iter()).filter(|(_, delay)| delay.sustained > threshold);
+    outliers.map(|(node, _)| node).collect()
+}
+
+/// Returns the slow nodes of each machine with `outliers`: all its nodes, idle ones too, if most of
+/// the measured ones are outliers.
+fn group_by_machine(
+    view: &ClusterView,
+    summaries: &BTreeMap<NodeId, NodeSummary>,
+    outliers: &BTreeSet<NodeId>,
+) -> Vec<Vec<NodeId>> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    for (node, member) in view.iter_members() {
+        (machines.entry(&member.descriptor.machine).or_default()).push(node);
+    }
+    let is_measured = |node: &&NodeId| {
+        let delays = summaries.get(node).map(|summary| summary.delays);
+        delays.is_some_and(|delays| delays.tick.or(delays.timer).is_some())
+            || outliers.contains(node)
+    };
+    let slow_nodes = machines.into_values().map(|mut nodes| {
+        let outlier_count = nodes.iter().filter(|node| outliers.contains(node)).count();
+        if 2 * outlier_count <= nodes.iter().filter(is_measured).count() {
+            nodes.retain(|node| outliers.contains(node));
+        }
+        nodes
+    });
+    slow_nodes.filter(|nodes| !nodes.is_empty()).collect()
 }

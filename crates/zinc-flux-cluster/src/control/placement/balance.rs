@@ -9,17 +9,19 @@ use super::planner::NodeLoad;
 use super::{Planner, REPLICA_COUNT, rotate_to_leader};
 use crate::message::ReplicaNodes;
 
-/// The smallest difference in tick load, in cores, that justifies a move. Below it, spreading fast
+/// The smallest difference in load, in cores, that justifies a move. Below it, spreading fast
 /// regions costs more in wake-ups and syncs than it relieves.
-pub(super) const MIN_TICK_LOAD_GAP: f64 = 0.25;
+const MIN_LOAD_GAP: f64 = 0.25;
 /// The smallest difference that justifies a move, as a fraction of the busier node's load.
 pub(super) const MIN_RELATIVE_GAP: f64 = 0.25;
+/// The load, in cores, at which a region or a node delays its own ticks.
+pub(in crate::control) const HIGH_LOAD: f64 = 0.5;
 
 /// A load that balancing equalizes.
 #[derive(Clone, Copy)]
 enum Metric {
-    /// Measured time in ticks, which follows the players.
-    TickLoad,
+    /// Measured time in ticks and commands, which follows the players.
+    Load,
     /// The number of led regions, which gives added nodes their share of a light world.
     LeaderCount,
 }
@@ -27,14 +29,14 @@ enum Metric {
 impl Metric {
     fn measure_node(self, load: &NodeLoad) -> f64 {
         match self {
-            Self::TickLoad => load.tick_load,
+            Self::Load => load.demand.load,
             Self::LeaderCount => load.led_regions.len() as f64,
         }
     }
 
     fn is_gap_significant(self, source_load: f64, target_load: f64) -> bool {
         let min_gap = match self {
-            Self::TickLoad => MIN_TICK_LOAD_GAP,
+            Self::Load => MIN_LOAD_GAP,
             Self::LeaderCount => 2.0,
         };
         source_load - target_load >= min_gap.max(source_load * MIN_RELATIVE_GAP)
@@ -42,11 +44,17 @@ impl Metric {
 }
 
 impl Planner<'_> {
+    /// Returns whether several regions together overload a node.
+    pub fn has_overloaded_node(&self) -> bool {
+        (self.nodes.values())
+            .any(|load| load.demand.load >= HIGH_LOAD && load.led_regions.len() > 1)
+    }
+
     /// Plans at most `max_move_count` moves.
     pub fn plan_moves(&mut self, max_move_count: usize) {
         for _ in 0..max_move_count {
             let best_move = self
-                .find_move(Metric::TickLoad)
+                .find_move(Metric::Load)
                 .or_else(|| self.find_move(Metric::LeaderCount));
             let Some((region_index, target)) = best_move else {
                 return;
@@ -65,7 +73,7 @@ impl Planner<'_> {
     /// Returns a region of the busiest node that has a useful move, and the region's new leader.
     fn find_move(&self, metric: Metric) -> Option<(usize, NodeId)> {
         let (least_loaded_node, min_load) = self.find_least_loaded_node(metric)?;
-        let (_, min_tick_load) = self.find_least_loaded_node(Metric::TickLoad)?;
+        let (_, min_core_load) = self.find_least_loaded_node(Metric::Load)?;
         let total_load: f64 = self
             .iter_targets()
             .map(|(_, load)| metric.measure_node(load))
@@ -79,7 +87,7 @@ impl Planner<'_> {
         };
         let mut best_move = None;
         for (region_index, region) in self.region_loads.iter().enumerate() {
-            if !self.is_movable(self.get_group(region_index)) {
+            if !self.is_movable(region_index) {
                 continue;
             }
             let nodes = self.get_region_nodes(region_index);
@@ -107,17 +115,18 @@ impl Planner<'_> {
                 .chain([least_loaded_node])
             {
                 let target = &self.nodes[&node];
-                let half_gap = (source.tick_load - target.tick_load) / 2.0;
+                let half_gap = (source.demand.load - target.demand.load) / 2.0;
                 let is_useful = match metric {
-                    Metric::TickLoad => {
-                        let mean_region_load = source.tick_load / source.led_regions.len() as f64;
-                        (mean_region_load / 2.0..=half_gap).contains(&region.tick_load)
+                    Metric::Load => {
+                        let mean_region_load = source.demand.load / source.led_regions.len() as f64;
+                        (mean_region_load / 2.0..=half_gap).contains(&region.demand.load)
                     }
                     // The move must not make its target a source for the other metric.
                     Metric::LeaderCount => {
-                        region.tick_load <= half_gap
-                            || target.tick_load + region.tick_load
-                                <= min_tick_load + MIN_TICK_LOAD_GAP / 2.0
+                        (region.demand.load <= half_gap
+                            || target.demand.load + region.demand.load
+                                <= min_core_load + MIN_LOAD_GAP / 2.0)
+                            && self.can_share(node, region_index)
                     }
                 };
                 let score = (

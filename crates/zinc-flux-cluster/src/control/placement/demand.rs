@@ -1,5 +1,6 @@
 //! What a region takes of a node, and how much packing may give one node.
 
+use std::iter::Sum;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const MAX_LOAD: f64 = 0.16;
 const MAX_SLOW_TICK_TIME: Duration = Duration::from_millis(16);
 /// The most bytes of state. A node also follows about twice as many.
 const MAX_STATE_BYTES: f64 = (16 << 20) as f64;
+/// The least time that a tick takes per cell and quantity, as measured with trivial physics.
+const MIN_TICK_COST_PER_VALUE: Duration = Duration::from_nanos(4);
 /// Covers the rounding of tick rates and of sums.
 const TOLERANCE: f64 = 1.001;
 
@@ -48,6 +51,26 @@ impl Demand {
             demand.slow_tick_s = tick_cost.as_secs_f64();
         }
         demand
+    }
+
+    /// Returns the least demand of a region with `value_count` values, before it has run.
+    pub(super) fn estimate_for_region(period: Duration, value_count: u64) -> Self {
+        let tick_cost = MIN_TICK_COST_PER_VALUE.mul_f64(value_count as f64);
+        let state_bytes = value_count * size_of::<u64>() as u64;
+        Self::for_region(
+            period,
+            tick_cost,
+            tick_cost.div_duration_f64(period),
+            state_bytes,
+        )
+    }
+
+    /// Raises each limit of this capacity until `node_count` nodes can take `total`.
+    pub(super) fn raise_to_share(self, total: Self, node_count: usize) -> Self {
+        let mut capacity = self.combine(total, |limit, sum| limit.max(sum / node_count as f64));
+        capacity.fast_region_count = (capacity.fast_region_count / TOLERANCE).ceil();
+        capacity.slow_region_count = capacity.slow_region_count.ceil();
+        capacity
     }
 
     /// Returns what packing may give one node of a world with `region_count` regions.
@@ -98,7 +121,7 @@ impl Demand {
         !self.fits(limit)
     }
 
-    fn combine(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
+    pub(super) fn combine(self, other: Self, operation: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             fast_region_count: operation(self.fast_region_count, other.fast_region_count),
             slow_region_count: operation(self.slow_region_count, other.slow_region_count),
@@ -122,5 +145,11 @@ impl Sub for Demand {
 
     fn sub(self, other: Self) -> Self {
         self.combine(other, f64::sub)
+    }
+}
+
+impl Sum for Demand {
+    fn sum<Demands: Iterator<Item = Self>>(demands: Demands) -> Self {
+        demands.fold(Self::default(), Self::add)
     }
 }

@@ -1,18 +1,16 @@
-//! Moves regions off a slow node.
+//! Takes slow nodes out of the path of commits.
 //!
-//! Invariant: the regions stay together on an idle target, so the move adds few wake-ups and syncs,
-//! and no target becomes much busier than the slow node was.
+//! A commit needs the leader and one follower. One slow node in a replica set therefore only loses
+//! its leaderships, which copies nothing. A second one is replaced.
+//! Invariant: no new leader is overloaded, unless the slow node was nearly as busy.
 
 use std::collections::BTreeMap;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::balance::{MIN_RELATIVE_GAP, MIN_TICK_LOAD_GAP};
-use super::{Planner, REPLICA_COUNT, rotate_to_leader};
+use super::balance::{HIGH_LOAD, MIN_RELATIVE_GAP};
+use super::{Planner, rotate_to_leader};
 use crate::message::ReplicaNodes;
-
-/// The load in cores that a directory replica counts for, so that it loses a tie between idle nodes.
-const DIRECTORY_LOAD: f64 = 0.01;
 
 impl Planner<'_> {
     /// Makes balancing give `node` no region to lead. Repairs may still use it.
@@ -22,82 +20,79 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns whether `group` is a region that balancing may move in this round.
-    pub fn is_movable(&self, group: GroupId) -> bool {
-        let load = self.find_load(group);
-        load.is_some_and(|load| load.is_movable) && !self.changes.contains_key(&group)
-    }
-
-    /// Moves the movable regions `groups`, which `source` leads. Returns those that have a target.
-    pub fn plan_evacuation(&mut self, source: NodeId, groups: &[GroupId]) -> Vec<GroupId> {
-        let max_shared_load = self.nodes[&source].tick_load * (1.0 + MIN_RELATIVE_GAP);
-        let max_load = max_shared_load.max(MIN_TICK_LOAD_GAP);
-        if let Some(capacity) = self.capacity {
-            self.place_regions(
-                capacity,
-                groups
-                    .iter()
-                    .filter_map(|&group| self.find_index(group))
-                    .collect(),
-            );
-        }
-        let mut previous_target = None;
-        let (remaining_groups, mut moved_groups): (Vec<GroupId>, Vec<_>) =
-            groups.iter().partition(|&&group| self.is_movable(group));
-        for group in remaining_groups {
-            let region_load = self.find_load(group).map_or(0.0, |load| load.tick_load);
-            let has_capacity = |planner: &Self, nodes: &ReplicaNodes, max_load| {
-                planner.nodes[&nodes[0]].tick_load + region_load <= max_load
-            };
-            previous_target = previous_target
-                .filter(|nodes| has_capacity(self, nodes, max_shared_load))
-                .or_else(|| self.find_idlest_set(|nodes| has_capacity(self, nodes, max_load)));
-            if let Some(nodes) = &previous_target {
-                self.set_nodes(group, nodes.clone());
-                moved_groups.push(group);
+    /// Gives the regions of slow nodes a leader and a follower that are not slow. At most
+    /// `max_move_count` go to another replica set, because their own is too busy. Without
+    /// `may_copy`, only leaderships move. Returns the fast regions that get another leader.
+    pub fn plan_evacuation(&mut self, may_copy: bool, max_move_count: usize) -> Vec<GroupId> {
+        let max_loads: BTreeMap<_, _> = (self.nodes.iter())
+            .filter(|(_, load)| load.is_slow)
+            .map(|(&node, load)| {
+                (
+                    node,
+                    HIGH_LOAD.max(load.demand.load * (1.0 + MIN_RELATIVE_GAP)),
+                )
+            })
+            .collect();
+        let mut regions = Vec::from_iter((0..self.regions.len()).filter(|&region| {
+            let nodes = self.get_region_nodes(region);
+            nodes.iter().any(|node| max_loads.contains_key(node)) && self.can_move_urgently(region)
+        }));
+        regions.sort_by_key(|&region| !self.is_fast(region));
+        let mut remaining_count = if may_copy { max_move_count } else { 0 };
+        let (mut repaired_sets, mut moved_groups) = (BTreeMap::new(), Vec::new());
+        for region in regions {
+            let old_nodes = self.get_region_nodes(region).clone();
+            let mut set = old_nodes.clone();
+            set.sort_unstable();
+            if may_copy {
+                let entry = repaired_sets.entry(set);
+                set = entry
+                    .or_insert_with_key(|set| self.restore_quorum(set))
+                    .clone();
             }
+            let mut nodes = set
+                .contains(&old_nodes[0])
+                .then(|| rotate_to_leader(&set, old_nodes[0]));
+            if let Some(&max_load) = max_loads.get(&old_nodes[0]) {
+                let new_nodes = self.find_leader_in_set(region, &set, max_load).or_else(|| {
+                    remaining_count = remaining_count.checked_sub(1)?;
+                    self.find_idlest_set(region, max_load)
+                });
+                if new_nodes.is_some() && self.is_fast(region) {
+                    moved_groups.push(self.get_group(region));
+                }
+                nodes = new_nodes.or(nodes);
+            }
+            self.apply_assignments(Vec::from_iter(nodes.map(|nodes| (region, nodes))));
         }
         moved_groups
     }
 
-    /// Returns an existing replica set that `is_allowed`, with its new leader first. It prefers a
-    /// set without a slow node, then the least load on the leader and on the whole set.
-    fn find_idlest_set(&self, is_allowed: impl Fn(&ReplicaNodes) -> bool) -> Option<ReplicaNodes> {
-        let directory_nodes = self.view.directory_nodes.iter();
-        let mut replica_loads: BTreeMap<NodeId, f64> = directory_nodes
-            .map(|&node| (node, DIRECTORY_LOAD))
-            .collect();
-        let mut sets = Vec::new();
-        for (index, region) in self.region_loads.iter().enumerate() {
-            let nodes = self.get_region_nodes(index);
-            for &node in nodes {
-                *replica_loads.entry(node).or_default() += region.tick_load;
-            }
-            if nodes.len() == REPLICA_COUNT && sets.last() != Some(&nodes) {
-                sets.push(nodes);
+    /// Gives the registry shard `group`, which is on `nodes`, a leader and a follower that are not slow.
+    pub fn plan_shard_evacuation(&mut self, group: GroupId, nodes: &ReplicaNodes) {
+        if self.has_slow_node(nodes) && !self.changes.contains_key(&group) {
+            let set = self.restore_quorum(nodes);
+            let leader = set.iter().find(|&&node| self.can_lead(node));
+            let new_nodes = leader.map(|&leader| rotate_to_leader(&set, leader));
+            if let Some(new_nodes) = new_nodes.filter(|new_nodes| new_nodes != nodes) {
+                self.set_nodes(group, new_nodes);
             }
         }
-        sets.retain(|nodes| nodes.iter().all(|&node| self.is_eligible(node)));
-        let candidates = sets.into_iter().flat_map(|nodes| {
-            let leaders = nodes.iter().filter(|&&node| self.can_lead(node));
-            leaders.map(|&leader| rotate_to_leader(nodes, leader))
-        });
-        let scored_candidates = candidates.filter(is_allowed).map(|nodes| {
-            let set_load = nodes.iter().map(|node| replica_loads[node]);
-            let load = self.nodes[&nodes[0]].tick_load + set_load.fold(0.0, f64::max);
-            ((self.has_slow_node(&nodes), load), nodes)
-        });
-        let best_candidate = scored_candidates.min_by(|(first, _), (second, _)| {
-            (first.0.cmp(&second.0)).then(first.1.total_cmp(&second.1))
-        });
-        best_candidate.map(|(_, nodes)| nodes)
     }
 
-    pub(super) fn can_lead(&self, node: NodeId) -> bool {
-        self.is_eligible(node) && !self.nodes[&node].is_slow
-    }
-
-    pub(super) fn has_slow_node(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().any(|node| self.nodes[node].is_slow)
+    /// Returns `set` with substitutes for all its slow nodes but one, as far as there are any.
+    fn restore_quorum(&self, set: &ReplicaNodes) -> ReplicaNodes {
+        let is_slow = |node: &&NodeId| self.nodes[node].is_slow;
+        let mut nodes = set.clone();
+        for slow_node in set.iter().filter(is_slow) {
+            if nodes.iter().filter(is_slow).count() > 1 {
+                let others = nodes.iter().copied().filter(|node| node != slow_node);
+                let new_nodes = self.complete_set(others.collect());
+                if self.is_complete_set(&new_nodes) && self.can_lead(new_nodes[2]) {
+                    nodes = new_nodes;
+                }
+            }
+        }
+        nodes
     }
 }

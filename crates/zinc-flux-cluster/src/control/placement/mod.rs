@@ -8,6 +8,10 @@ mod balance;
 mod demand;
 mod evacuation;
 mod initial;
+mod isolation;
+mod leaders;
+#[allow(dead_code, reason = "the directory calls it from the next commit")]
+mod new_world;
 mod packing;
 mod planner;
 mod repair;
@@ -16,8 +20,11 @@ mod tests;
 mod tiling;
 mod topology;
 
+pub(super) use balance::HIGH_LOAD;
 pub(super) use demand::Demand;
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
+#[allow(unused_imports, reason = "the directory calls it from the next commit")]
+pub(super) use new_world::place_new_world;
 pub(super) use planner::{Availability, Planner, RegionLoad};
 pub(super) use repair::{Repair, RepairLimits};
 pub(super) use topology::Topology;

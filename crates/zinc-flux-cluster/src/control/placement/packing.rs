@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::REPLICA_COUNT;
 use super::demand::Demand;
@@ -19,56 +19,37 @@ use crate::message::ReplicaNodes;
 const SPARE_CAPACITY_FACTOR: f64 = 1.1;
 /// A set without fast regions costs little, so slow ones move only above this multiple of the sets.
 const SLOW_SET_FACTOR: usize = 2;
-/// Sets are emptied only once this share of their regions is measured and may move.
-const MIN_MOVABLE_FRACTION: f64 = 0.9;
-/// All regions get new tiles if more than this share of them must move.
-const MIN_RETILED_FRACTION: f64 = 0.2;
 
 /// The regions of each replica set, by its sorted nodes.
-type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
+pub(super) type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
 
 impl Planner<'_> {
-    /// Plans the moves that pack regions, fast ones first. Slow ones then join the sets of fast
-    /// ones, where their ticks need no wake-up of their own. At most `max_relief_count` regions
-    /// leave nodes that overflow. Returns each moved region with its new leader.
-    pub fn plan_packing(
-        &mut self,
-        max_relief_count: usize,
-        empties_sets: bool,
-    ) -> Vec<(GroupId, NodeId)> {
+    /// Plans at most `max_move_count` moves that empty replica sets, for fast regions first. Slow
+    /// ones then join the sets of fast ones, where their ticks need no wake-up of their own.
+    /// Returns whether the world uses more sets than it needs.
+    pub fn plan_consolidation(&mut self, max_move_count: usize) -> bool {
         let Some(capacity) = self.capacity else {
-            return Vec::new();
+            return false;
         };
-        let earlier_changes = self.changes.clone();
-        self.relieve_nodes(capacity, max_relief_count);
-        if empties_sets {
-            self.empty_sets(capacity, true);
-            self.empty_sets(capacity, false);
-        }
-        (self.changes.iter())
-            .filter(|(group, _)| !earlier_changes.contains_key(group))
-            .map(|(&group, nodes)| (group, nodes[0]))
-            .collect()
-    }
-
-    /// Makes packing leave `group` where it is.
-    pub fn exempt_region(&mut self, group: GroupId) {
-        self.exempt_regions.extend(self.find_index(group));
+        let max_change_count = self.changes.len() + max_move_count;
+        self.empty_sets(capacity, true, max_change_count)
+            | self.empty_sets(capacity, false, max_change_count)
     }
 
     fn is_packable(&self, capacity: Demand, region: usize) -> bool {
         let load = &self.region_loads[region];
-        self.is_movable(self.get_group(region))
-            && !self.exempt_regions.contains(&region)
+        self.is_movable(region)
+            // The partners of a slow node lead its regions until it has recovered.
+            && !self.has_slow_node(self.get_region_nodes(region))
             && load.is_measured
             && load.demand.fits(capacity)
     }
 
-    fn is_fast(&self, region: usize) -> bool {
+    pub(super) fn is_fast(&self, region: usize) -> bool {
         self.region_loads[region].demand.is_fast()
     }
 
-    fn group_by_set(&self, is_included: impl Fn(usize) -> bool) -> RegionsBySet {
+    pub(super) fn group_by_set(&self, is_included: impl Fn(usize) -> bool) -> RegionsBySet {
         let mut sets = RegionsBySet::new();
         for region in (0..self.region_loads.len()).filter(|&region| is_included(region)) {
             let mut nodes = self.get_region_nodes(region).clone();
@@ -80,7 +61,7 @@ impl Planner<'_> {
 
     /// Returns `set_count` disjoint sets of nodes that are `is_usable`. It prefers those with fast regions, then those
     /// on machines that no chosen set uses, and then the fullest.
-    fn choose_sets(
+    pub(super) fn choose_sets(
         &self,
         sets: &RegionsBySet,
         set_count: usize,
@@ -117,91 +98,62 @@ impl Planner<'_> {
         chosen_sets
     }
 
-    /// Moves the fast regions, or else the slow ones, out of the sets that their demand does not need.
-    fn empty_sets(&mut self, capacity: Demand, moves_fast_regions: bool) {
-        let is_counted = |region| !moves_fast_regions || self.is_fast(region);
-        let sets = self.group_by_set(is_counted);
+    /// Moves the fast regions, or else the slow ones, out of the sets that their demand does not
+    /// need, until the round has `max_change_count` changes. Returns whether there are such sets.
+    fn empty_sets(
+        &mut self,
+        capacity: Demand,
+        moves_fast_regions: bool,
+        max_change_count: usize,
+    ) -> bool {
+        let sets = self.group_by_set(|region| !moves_fast_regions || self.is_fast(region));
         let regions = || sets.values().flatten().copied();
-        let demand = regions().fold(Demand::default(), |sum, region| {
-            sum + self.region_loads[region].demand
-        });
-        // A slow or briefly silent node keeps its set, because emptying one moves about 100 regions.
-        let is_usable = |node| self.nodes[&node].availability != Availability::Evacuating;
+        let demand: Demand = (regions().map(|region| self.region_loads[region].demand)).sum();
         let slow_count = self.nodes.values().filter(|load| load.is_slow).count();
         let required_count =
             (demand.count_nodes(capacity) + slow_count as f64) / REPLICA_COUNT as f64;
         let spare_count = (required_count * SPARE_CAPACITY_FACTOR).ceil() as usize;
-        let max_count = if moves_fast_regions {
-            spare_count
+        let set_factor = if moves_fast_regions {
+            1
         } else {
-            spare_count * SLOW_SET_FACTOR
+            SLOW_SET_FACTOR
         };
-        if sets.len() <= max_count {
-            return;
+        let has_surplus = sets.len() > spare_count * set_factor;
+        let max_move_count = max_change_count.saturating_sub(self.changes.len());
+        if !has_surplus || max_move_count == 0 {
+            return has_surplus;
         }
-        let is_selected = |region: &usize| {
-            self.is_fast(*region) == moves_fast_regions && !self.exempt_regions.contains(region)
+        // A slow or briefly silent node keeps its set, because emptying one moves about 100 regions.
+        let is_usable = |node| self.nodes[&node].availability != Availability::Evacuating;
+        let kept_sets = self.choose_sets(&sets, spare_count, !moves_fast_regions, is_usable);
+        let is_displaced = |region: &usize| {
+            self.is_fast(*region) == moves_fast_regions && self.is_packable(capacity, *region)
         };
-        let mut unassigned: BTreeSet<_> = regions().filter(is_selected).collect();
-        let selected_count = unassigned.len();
-        unassigned.retain(|&region| self.is_packable(capacity, region));
-        if (unassigned.len() as f64) < selected_count as f64 * MIN_MOVABLE_FRACTION {
-            return;
-        }
-        let mut kept_sets = self.choose_sets(&sets, spare_count, !moves_fast_regions, is_usable);
-        let kept_regions: BTreeSet<_> = kept_sets
-            .iter()
-            .flat_map(|set| &sets[set])
-            .copied()
-            .collect();
-        let displaced_regions = &unassigned - &kept_regions;
-        // If many regions move anyway, new tiles for all of them have fewer remote borders.
-        let retiles_all =
-            displaced_regions.len() as f64 > unassigned.len() as f64 * MIN_RETILED_FRACTION;
-        if retiles_all {
-            kept_sets = self.choose_sets(
-                &sets,
-                required_count.ceil() as usize,
-                !moves_fast_regions,
-                is_usable,
-            );
-        } else {
-            unassigned = displaced_regions;
-        }
-        let moving_regions = unassigned.clone();
+        let emptied_sets = Vec::from_iter((sets.iter()).filter_map(|(set, regions)| {
+            (!kept_sets.contains(set) && regions.iter().all(is_displaced)).then_some(regions)
+        }));
+        let unassigned = emptied_sets.iter().copied().flatten().copied().collect();
         let mut tiling = Tiling::new(self, capacity, unassigned);
         kept_sets.iter().for_each(|set| tiling.add_set(set));
         tiling.fill_tiles();
-        // Regions seldom fill a node exactly, so further sets may have to stay.
-        let further_count = if retiles_all && !tiling.unassigned.is_empty() {
-            sets.len()
-        } else {
-            0
-        };
-        for set in self.choose_sets(&sets, further_count, !moves_fast_regions, is_usable) {
-            if !tiling.unassigned.is_empty() && !set.iter().any(|&node| tiling.has_node(node)) {
-                tiling.add_set(&set);
-                tiling.fill_tiles();
-            }
-        }
-        let is_moved =
-            |region: &usize| moving_regions.contains(region) && !tiling.unassigned.contains(region);
-        let mut remaining_sets: BTreeSet<_> = (sets.iter())
-            .filter(|(_, regions)| !regions.iter().all(is_moved))
-            .map(|(set, _)| set.clone())
+        // A move out of a set that cannot be emptied gains nothing.
+        let is_assigned = |region| !tiling.unassigned.contains(region);
+        let moving_regions: BTreeSet<_> = (emptied_sets.into_iter())
+            .filter(|regions| regions.iter().all(is_assigned))
+            .flatten()
             .collect();
-        remaining_sets.extend(tiling.assignments.iter().map(|(_, nodes)| {
-            let mut set = nodes.clone();
-            set.sort_unstable();
-            set
-        }));
-        if remaining_sets.len() < sets.len() {
-            self.apply_assignments(tiling.assignments);
-        }
+        let mut assignments = tiling.assignments;
+        assignments.retain(|(region, _)| moving_regions.contains(region));
+        assignments.truncate(max_move_count);
+        self.apply_assignments(assignments);
+        true
     }
 
-    /// Moves the outermost regions of each node that overflows.
-    fn relieve_nodes(&mut self, capacity: Demand, max_move_count: usize) {
+    /// Moves at most `max_move_count` of the outermost regions of the nodes that overflow.
+    pub fn plan_relief(&mut self, max_move_count: usize) {
+        let Some(capacity) = self.capacity else {
+            return;
+        };
         let mut unassigned = BTreeSet::new();
         for load in self.nodes.values() {
             let mut demand = load.demand;
@@ -230,7 +182,7 @@ impl Planner<'_> {
     }
 
     /// Gives the `unassigned` regions to nodes with room, and to idle ones only if there is no other.
-    pub(super) fn place_regions(&mut self, capacity: Demand, unassigned: BTreeSet<usize>) {
+    fn place_regions(&mut self, capacity: Demand, unassigned: BTreeSet<usize>) {
         if unassigned.is_empty() {
             return;
         }
@@ -248,41 +200,44 @@ impl Planner<'_> {
             tiling.fill_tiles();
         }
         while !tiling.unassigned.is_empty() {
-            let idle_nodes = (self.nodes.iter()).filter(|&(&node, load)| {
-                load.replica_count == 0 && self.can_lead(node) && !tiling.has_node(node)
-            });
-            let set = self.form_idle_set(idle_nodes.map(|(&node, _)| node).collect());
-            // `plan_rack_repairs` would dissolve a set in too few racks again.
-            if set.len() < REPLICA_COUNT
-                || self.topology.count_racks(&set) < self.count_available_racks()
-            {
+            let Some(set) = self.form_idle_set(|node| !tiling.has_node(node)) else {
                 break;
-            }
+            };
             tiling.add_set(&set);
             tiling.fill_tiles();
         }
         self.apply_assignments(tiling.assignments);
     }
 
-    /// Returns up to three of `nodes` in distinct failure domains, on the least loaded machines
-    /// without a slow node.
-    fn form_idle_set(&self, mut nodes: Vec<NodeId>) -> ReplicaNodes {
-        let mut machine_ranks = vec![(false, 0); self.topology.get_index_limit()];
+    /// Returns three nodes without replicas that are `is_usable`, in all available racks and on the
+    /// least loaded machines.
+    pub(super) fn form_idle_set(&self, is_usable: impl Fn(NodeId) -> bool) -> Option<ReplicaNodes> {
+        let get_machine = |node| self.topology.get_domain(node).machine_index;
+        let mut replica_counts = vec![0; self.topology.get_index_limit()];
+        let mut nodes = Vec::new();
         for (&node, load) in &self.nodes {
-            let (is_slow, replica_count) =
-                &mut machine_ranks[self.topology.get_domain(node).machine_index];
-            *is_slow |= load.is_slow;
-            *replica_count += load.replica_count;
+            replica_counts[get_machine(node)] += load.replica_count;
+            if load.replica_count == 0 && self.can_lead(node) && is_usable(node) {
+                nodes.push(node);
+            }
         }
-        nodes.sort_by_key(|&node| machine_ranks[self.topology.get_domain(node).machine_index]);
-        let set = (self.topology).extend_across_racks(ReplicaNodes::new(), &nodes);
-        self.topology.extend_set(set, &nodes)
+        let directory_nodes = &self.view.directory_nodes;
+        nodes.sort_by_key(|node| {
+            (
+                directory_nodes.contains(node),
+                replica_counts[get_machine(*node)],
+            )
+        });
+        Some(self.topology.fill_set(ReplicaNodes::new(), &nodes))
+            .filter(|set| self.is_complete_set(set))
     }
 
-    fn apply_assignments(&mut self, assignments: Vec<(usize, ReplicaNodes)>) {
+    pub(super) fn apply_assignments(&mut self, assignments: Vec<(usize, ReplicaNodes)>) {
         for (region, nodes) in assignments {
             let current_nodes = self.get_region_nodes(region);
-            if nodes[0] != current_nodes[0] || !super::is_same_node_set(&nodes, current_nodes) {
+            if nodes.first() != current_nodes.first()
+                || !super::is_same_node_set(&nodes, current_nodes)
+            {
                 self.set_nodes(self.get_group(region), nodes);
             }
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::Topology;
 use super::demand::{Demand, MIN_LEADER_COUNT};
+use super::{REPLICA_COUNT, Topology};
 use crate::message::{ClusterView, RegionPlacement, ReplicaNodes, get_group_id};
 
 /// What placement may do with a node.
@@ -21,10 +21,12 @@ pub(in crate::control) enum Availability {
 }
 
 /// What the planner knows about a running region.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(in crate::control) struct RegionLoad {
-    /// The measured time in ticks, as a fraction of one core.
-    pub tick_load: f64,
+    /// The current leader, if the region is not pinned and has exactly its intended replicas.
+    pub leader: Option<NodeId>,
+    /// The recent time in commands, as a fraction of one core.
+    pub command_load: f64,
     /// Whether balancing may move the region now.
     pub is_movable: bool,
     pub demand: Demand,
@@ -34,9 +36,8 @@ pub(in crate::control) struct RegionLoad {
 
 pub(super) struct NodeLoad {
     pub availability: Availability,
-    /// Whether the node has recently delayed its ticks much more than the others.
+    /// Whether the node has recently been much slower than the others.
     pub is_slow: bool,
-    pub tick_load: f64,
     pub led_regions: BTreeSet<usize>,
     /// The sum over `led_regions`.
     pub demand: Demand,
@@ -54,8 +55,6 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
     /// What packing may give one node, or `None` if it is off.
     pub(super) capacity: Option<Demand>,
-    /// The regions that packing leaves where they are.
-    pub(super) exempt_regions: BTreeSet<usize>,
 }
 
 impl<'a> Planner<'a> {
@@ -73,7 +72,6 @@ impl<'a> Planner<'a> {
                 NodeLoad {
                     availability,
                     is_slow: false,
-                    tick_load: 0.0,
                     led_regions: BTreeSet::new(),
                     demand: Demand::default(),
                     replica_count: 0,
@@ -95,14 +93,15 @@ impl<'a> Planner<'a> {
                 .collect(),
             region_loads,
             changes: BTreeMap::new(),
-            exempt_regions: (view.regions.values().enumerate())
-                .filter_map(|(index, region)| region.is_pinned.then_some(index))
-                .collect(),
         };
         for (region_index, region) in view.regions.values().enumerate() {
             planner.adjust_loads(&region.nodes, region_index, 1);
         }
         planner
+    }
+
+    pub fn get_changes(&self) -> &BTreeMap<GroupId, ReplicaNodes> {
+        &self.changes
     }
 
     pub fn into_changes(self) -> Vec<(GroupId, ReplicaNodes)> {
@@ -111,6 +110,20 @@ impl<'a> Planner<'a> {
 
     pub(super) fn is_eligible(&self, node: NodeId) -> bool {
         self.nodes[&node].availability == Availability::Eligible
+    }
+
+    pub(super) fn can_lead(&self, node: NodeId) -> bool {
+        self.is_eligible(node) && !self.nodes[&node].is_slow
+    }
+
+    pub(super) fn has_slow_node(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().any(|node| self.nodes[node].is_slow)
+    }
+
+    /// Returns whether `nodes` is a full replica set in as many racks as are available.
+    pub(super) fn is_complete_set(&self, nodes: &[NodeId]) -> bool {
+        nodes.len() == REPLICA_COUNT
+            && self.topology.count_racks(nodes) >= self.count_available_racks()
     }
 
     pub(super) fn iter_eligible_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeLoad)> {
@@ -123,13 +136,27 @@ impl<'a> Planner<'a> {
     }
 
     pub(super) fn find_index(&self, group: GroupId) -> Option<usize> {
+        // Until a region is removed, its ID is its index.
+        if (self.regions.get(group.0 as usize)).is_some_and(|(id, _)| id.0 == group.0) {
+            return Some(group.0 as usize);
+        }
         self.regions
             .binary_search_by_key(&group.0, |(id, _)| id.0)
             .ok()
     }
 
-    pub(super) fn find_load(&self, group: GroupId) -> Option<&RegionLoad> {
-        self.region_loads.get(self.find_index(group)?)
+    pub(super) fn is_changed(&self, region_index: usize) -> bool {
+        self.changes.contains_key(&self.get_group(region_index))
+    }
+
+    /// Returns whether balancing may move the region in this round.
+    pub(super) fn is_movable(&self, region_index: usize) -> bool {
+        self.region_loads[region_index].is_movable && !self.is_changed(region_index)
+    }
+
+    /// Returns whether the region may leave a slow or overloaded node, even if it has just moved.
+    pub(super) fn can_move_urgently(&self, region_index: usize) -> bool {
+        self.region_loads[region_index].leader.is_some() && !self.is_changed(region_index)
     }
 
     pub(super) fn get_region_nodes(&self, region_index: usize) -> &ReplicaNodes {
@@ -167,7 +194,6 @@ impl<'a> Planner<'a> {
             if index > 0 {
                 continue;
             }
-            load.tick_load += region.tick_load * f64::from(sign);
             if sign > 0 {
                 load.led_regions.insert(region_index);
                 load.demand = load.demand + region.demand;

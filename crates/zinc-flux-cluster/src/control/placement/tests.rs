@@ -91,7 +91,9 @@ impl Scenario {
                 .filter(|node| !self.dead_nodes.contains(node))
                 .collect();
             RegionLoad {
-                tick_load,
+                leader: (live_nodes.len() == REPLICA_COUNT && !region.is_pinned)
+                    .then(|| region.nodes[0]),
+                command_load: 0.0,
                 is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
                 demand: Demand::for_region(
                     period,
@@ -112,7 +114,10 @@ impl Scenario {
         });
         self.plan_repairs(&mut planner);
         (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
-        planner.plan_packing(10, true);
+        planner.plan_evacuation(true, 4);
+        planner.plan_isolation(true, 4);
+        planner.plan_relief(10);
+        planner.plan_consolidation(60);
         planner.plan_moves(4);
         let changes = planner.into_changes();
         for (group, nodes) in changes.iter().cloned() {

@@ -3,7 +3,7 @@
 //! A border inside a node costs no packet, and one inside a replica set adds no connection.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use zinc_flux_replication::NodeId;
 
@@ -11,6 +11,10 @@ use super::demand::Demand;
 use super::planner::Planner;
 use super::rotate_to_leader;
 use crate::message::ReplicaNodes;
+
+/// A region's neighbors in a tile, in the tile's replica set and without a tile, and the region.
+/// Among equals, the most enclosed one goes first, so that no fragments remain.
+type Rank = (u32, u32, Reverse<u32>, Reverse<usize>);
 
 /// The regions that one node leads.
 struct Tile {
@@ -32,12 +36,22 @@ pub(super) struct Tiling<'a> {
     /// The index of each region's tile, if it has one.
     tile_indexes: Vec<Option<usize>>,
     pub unassigned: BTreeSet<usize>,
+    /// Whether each region is in `unassigned`.
+    is_unassigned: Vec<bool>,
+    /// No unassigned region takes less of any resource.
+    min_demand: Demand,
     pub assignments: Vec<(usize, ReplicaNodes)>,
 }
 
 impl<'a> Tiling<'a> {
     pub fn new(planner: &'a Planner<'a>, capacity: Demand, unassigned: BTreeSet<usize>) -> Self {
+        let mut is_unassigned = vec![false; planner.region_loads.len()];
+        (unassigned.iter()).for_each(|&region| is_unassigned[region] = true);
+        let demands = (unassigned.iter()).map(|&region| planner.region_loads[region].demand);
         Self {
+            min_demand: (demands.reduce(|first, second| first.combine(second, f64::min)))
+                .unwrap_or_default(),
+            is_unassigned,
             planner,
             capacity,
             tiles: Vec::new(),
@@ -47,10 +61,13 @@ impl<'a> Tiling<'a> {
         }
     }
 
-    /// Makes the nodes of `set` available, with the regions that they keep.
+    /// Makes the nodes of `set` available, with the regions that they keep. A node gets one tile.
     pub fn add_set(&mut self, set: &[NodeId]) {
         let set_index = self.tiles.len();
-        for &node in set.iter().filter(|&&node| self.planner.can_lead(node)) {
+        for &node in set {
+            if !self.planner.can_lead(node) || self.has_node(node) {
+                continue;
+            }
             self.tiles.push(Tile {
                 node,
                 nodes: rotate_to_leader(set, node),
@@ -60,7 +77,7 @@ impl<'a> Tiling<'a> {
                 is_full: false,
             });
             for &region in &self.planner.nodes[&node].led_regions {
-                if !self.unassigned.contains(&region) {
+                if !self.is_unassigned[region] {
                     self.insert_region(self.tiles.len() - 1, region);
                 }
             }
@@ -75,16 +92,31 @@ impl<'a> Tiling<'a> {
     pub fn fill_tiles(&mut self) {
         for allows_gaps in [false, true] {
             for tile_index in 0..self.tiles.len() {
-                while !self.tiles[tile_index].is_full
-                    && let Some(region) = self.choose_region(tile_index, allows_gaps)
-                {
-                    self.unassigned.remove(&region);
-                    self.insert_region(tile_index, region);
-                    self.assignments
-                        .push((region, self.tiles[tile_index].nodes.clone()));
+                if !self.tiles[tile_index].is_full {
+                    self.fill_tile(tile_index, allows_gaps);
+                    self.tiles[tile_index].is_full = allows_gaps;
                 }
-                self.tiles[tile_index].is_full |= allows_gaps;
             }
+        }
+    }
+
+    fn fill_tile(&mut self, tile_index: usize, allows_gaps: bool) {
+        // A rank rises only when a neighbor is inserted, which pushes the region again.
+        let regions = self.tiles[tile_index].regions.iter();
+        let mut candidates: BinaryHeap<_> = regions
+            .flat_map(|&region| self.rank_neighbors(tile_index, region))
+            .collect();
+        loop {
+            let region = std::iter::from_fn(|| candidates.pop())
+                .map(|(.., Reverse(region))| region)
+                .find(|&region| self.can_assign(tile_index, region))
+                .or_else(|| allows_gaps.then(|| self.find_distant_region(tile_index))?);
+            let Some(region) = region else { return };
+            self.unassigned.remove(&region);
+            self.is_unassigned[region] = false;
+            self.insert_region(tile_index, region);
+            (self.assignments).push((region, self.tiles[tile_index].nodes.clone()));
+            candidates.extend(self.rank_neighbors(tile_index, region));
         }
     }
 
@@ -95,40 +127,45 @@ impl<'a> Tiling<'a> {
         self.tile_indexes[region] = Some(tile_index);
     }
 
-    /// Returns the unassigned region with the most neighbors in the tile, then in its replica set.
-    /// Among equals, the most enclosed one goes first, so that no fragments remain.
-    fn choose_region(&self, tile_index: usize, allows_gaps: bool) -> Option<usize> {
-        let tile = &self.tiles[tile_index];
-        let has_room = |region: &usize| {
-            (tile.demand).can_add(self.planner.region_loads[*region].demand, self.capacity)
-        };
-        let is_candidate = |region: &usize| has_room(region) && self.unassigned.contains(region);
-        let rank_region = |&region: &usize| {
+    fn can_assign(&self, tile_index: usize, region: usize) -> bool {
+        let demand = self.planner.region_loads[region].demand;
+        self.is_unassigned[region] && self.tiles[tile_index].demand.can_add(demand, self.capacity)
+    }
+
+    /// Ranks the unassigned neighbors of `region` for a tile.
+    fn rank_neighbors(&self, tile_index: usize, region: usize) -> impl Iterator<Item = Rank> {
+        let set_index = self.tiles[tile_index].set_index;
+        let candidates = self.planner.list_neighbors(region);
+        (candidates.filter(|&candidate| self.is_unassigned[candidate])).map(move |candidate| {
             let (mut tile_count, mut set_count, mut unassigned_count) = (0, 0, 0);
-            for neighbor in self.planner.list_neighbors(region) {
+            for neighbor in self.planner.list_neighbors(candidate) {
                 if let Some(index) = self.tile_indexes[neighbor] {
                     tile_count += u32::from(index == tile_index);
-                    set_count += u32::from(self.tiles[index].set_index == tile.set_index);
+                    set_count += u32::from(self.tiles[index].set_index == set_index);
                 }
-                unassigned_count += u32::from(self.unassigned.contains(&neighbor));
+                unassigned_count += u32::from(self.is_unassigned[neighbor]);
             }
             (
                 tile_count,
                 set_count,
                 Reverse(unassigned_count),
-                Reverse(region),
+                Reverse(candidate),
             )
-        };
-        let find_adjacent_region = |tiles: &[Tile]| {
-            let regions = tiles.iter().flat_map(|tile| &tile.regions);
-            let neighbors = regions.flat_map(|&region| self.planner.list_neighbors(region));
-            neighbors.filter(is_candidate).max_by_key(rank_region)
-        };
-        let region = find_adjacent_region(std::slice::from_ref(tile));
-        if region.is_some() || !allows_gaps {
-            return region;
+        })
+    }
+
+    /// Returns a region that fits a tile without touching it, preferably beside its replica set.
+    fn find_distant_region(&self, tile_index: usize) -> Option<usize> {
+        let tile = &self.tiles[tile_index];
+        if !tile.demand.can_add(self.min_demand, self.capacity) {
+            return None;
         }
-        find_adjacent_region(&self.tiles[tile.set_index..tile_index])
-            .or_else(|| self.unassigned.iter().copied().find(has_room))
+        let regions =
+            (self.tiles[tile.set_index..tile_index].iter()).flat_map(|tile| &tile.regions);
+        let ranks = regions.flat_map(|&region| self.rank_neighbors(tile_index, region));
+        let fits = |region: &usize| self.can_assign(tile_index, *region);
+        (ranks.filter(|(.., Reverse(region))| fits(region)).max())
+            .map(|(.., Reverse(region))| region)
+            .or_else(|| self.unassigned.iter().copied().find(fits))
     }
 }

@@ -1,6 +1,6 @@
 //! Packing on a hexagonal torus of 600 regions, with clusters of fast ones.
 
-use zinc_flux_ledger::world::{CellLayout, GridLayout, WorldDefinition};
+use zinc_flux_ledger::world::{CellLayout, GridLayout, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{QuantityDefinition, TickRate};
 
 use super::*;
@@ -16,14 +16,41 @@ const GRID: GridLayout = GridLayout {
 };
 const LIGHT_TICK_COST_S: f64 = 0.000_1;
 
+fn generate_torus() -> WorldDefinition {
+    let quantities = vec![QuantityDefinition::new("ore")];
+    WorldDefinition::generate("torus", quantities, &GRID, TickRate::from_hz(1.0).unwrap()).unwrap()
+}
+
 impl Scenario {
+    /// Returns the torus as the directory places it at its creation.
+    fn for_new_torus(node_count: u32, nodes_per_machine: u32) -> Self {
+        let mut scenario = Self::for_torus(node_count, nodes_per_machine);
+        scenario.place_new_world(generate_torus());
+        scenario
+    }
+
+    fn place_new_world(&mut self, mut world: WorldDefinition) {
+        for (region, period) in world.regions.iter_mut().zip(&self.periods) {
+            region.tick_rate = TickRate::from_hz(period.as_secs_f64().recip()).unwrap();
+        }
+        let mut view = self.view.clone();
+        view.regions.clear();
+        let nodes = Vec::from_iter(view.members.keys().copied());
+        let sets = form_replica_sets(&Topology::new(&view.members), &nodes);
+        let topology = WorldTopology::from_definition(&world);
+        let placements =
+            place_new_world(&view, &sets, &world, &topology, self.max_fast_region_count);
+        assert_eq!(placements.len(), self.view.regions.len());
+        for (region, nodes) in self.view.regions.values_mut().zip(placements) {
+            region.nodes = nodes;
+        }
+    }
+
+    /// Returns the torus in blocks of consecutive regions.
     fn for_torus(node_count: u32, nodes_per_machine: u32) -> Self {
         let mut scenario = Self::new(node_count, nodes_per_machine, nodes_per_machine, 600);
-        let (quantities, tick_rate) =
-            (vec![QuantityDefinition::new("ore")], TickRate::from_hz(1.0));
-        let world = WorldDefinition::generate("torus", quantities, &GRID, tick_rate.unwrap());
         for (region, neighbors) in
-            (scenario.view.regions.values_mut()).zip(world.unwrap().get_neighbor_lists())
+            (scenario.view.regions.values_mut()).zip(generate_torus().get_neighbor_lists())
         {
             region.neighbors = neighbors.into();
         }
@@ -93,9 +120,8 @@ impl Scenario {
 }
 
 #[test]
-fn packs_a_light_world_into_compact_tiles_in_one_round() {
-    let mut scenario = Scenario::for_torus(200, 1);
-    assert!(scenario.run_round() > 0);
+fn places_a_new_world_in_compact_tiles_that_need_no_move() {
+    let mut scenario = Scenario::for_new_torus(200, 1);
     assert_eq!(scenario.run_round(), 0);
     scenario.assert_within_capacity();
     assert_eq!(scenario.count_led_regions(true).len(), 20);
@@ -106,8 +132,48 @@ fn packs_a_light_world_into_compact_tiles_in_one_round() {
 }
 
 #[test]
+fn a_new_world_spans_racks_and_stays_in_a_cluster_of_any_size() {
+    for (node_count, nodes_per_machine) in [(3, 1), (16, 1), (17, 1), (20, 2), (25, 1), (1000, 42)]
+    {
+        let mut scenario = Scenario::for_new_torus(node_count, nodes_per_machine);
+        scenario.assert_distinct_racks();
+        assert_eq!(scenario.run_round(), 0, "node_count {node_count}");
+    }
+    let fast_counts = Scenario::for_new_torus(17, 1).count_led_regions(true);
+    assert!(
+        fast_counts.values().all(|&count| count <= 7),
+        "{fast_counts:?}"
+    );
+}
+
+#[test]
+fn a_new_world_gives_each_large_region_its_own_node() {
+    let (mut scenario, mut world) = (Scenario::for_torus(200, 1), generate_torus());
+    (world.regions[..40].iter_mut()).for_each(|region| region.cell_count = 1 << 22);
+    scenario.place_new_world(world);
+    let counts = scenario.count_led_regions(false);
+    let mut large_regions = scenario.view.regions.values().take(40);
+    assert!(large_regions.all(|region| counts[&region.nodes[0]] == 1));
+}
+
+#[test]
+fn packs_blocks_step_by_step_and_moves_no_region_twice() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    let move_counts = Vec::from_iter((0..20).map(|_| scenario.run_round()));
+    assert!(
+        move_counts.iter().all(|&count| count <= 60),
+        "{move_counts:?}"
+    );
+    assert!(move_counts.iter().sum::<usize>() <= 600, "{move_counts:?}");
+    assert_eq!(move_counts[19], 0);
+    scenario.assert_within_capacity();
+    assert!(scenario.count_led_regions(true).len() <= 24);
+    assert!(scenario.count_replica_sets() <= 16);
+}
+
+#[test]
 fn gives_each_packed_node_its_own_machine() {
-    let mut scenario = Scenario::for_torus(200, 8);
+    let mut scenario = Scenario::for_new_torus(200, 8);
     scenario.run_until_stable();
     let leaders = scenario.count_led_regions(false);
     let machine_count =
@@ -132,12 +198,12 @@ fn leaves_small_clusters_large_regions_and_pins_alone() {
     let pinned_nodes = scenario.view.regions[&RegionId(599)].nodes.clone();
     scenario.run_until_stable();
     assert_eq!(scenario.view.regions[&RegionId(599)].nodes, pinned_nodes);
-    assert!(scenario.count_replica_sets() <= 8);
+    assert!(scenario.count_replica_sets() <= 16);
 }
 
 #[test]
 fn spreads_regions_when_physics_becomes_heavy_and_packs_them_again() {
-    let mut scenario = Scenario::for_torus(200, 1);
+    let mut scenario = Scenario::for_new_torus(200, 1);
     scenario.run_until_stable();
     scenario.set_fast_clusters(0, 0.002);
     scenario.run_until_stable();
@@ -158,7 +224,7 @@ fn spreads_regions_when_physics_becomes_heavy_and_packs_them_again() {
 
 #[test]
 fn follows_moving_clusters_with_few_moves() {
-    let mut scenario = Scenario::for_torus(200, 1);
+    let mut scenario = Scenario::for_new_torus(200, 1);
     scenario.run_until_stable();
     for column_offset in 1..=30 {
         scenario.set_fast_clusters(column_offset, LIGHT_TICK_COST_S);
@@ -180,7 +246,7 @@ fn follows_moving_clusters_with_few_moves() {
 
 #[test]
 fn returns_to_capacity_after_the_loss_of_a_packed_node() {
-    let mut scenario = Scenario::for_torus(200, 1);
+    let mut scenario = Scenario::for_new_torus(200, 1);
     scenario.run_until_stable();
     for _ in 0..10 {
         let node = *scenario.count_led_regions(true).keys().next().unwrap();
@@ -223,7 +289,7 @@ fn slow_nodes_do_not_make_their_sets_move() {
     let mut scenario = Scenario::for_torus(200, 1);
     // A lower limit leaves surplus sets, as evacuations do.
     scenario.max_fast_region_count = 4;
-    scenario.run_until_stable();
+    scenario.place_new_world(generate_torus());
     assert_eq!(scenario.count_replica_sets(), 10);
     scenario.max_fast_region_count = 6;
     scenario.slow_nodes = scenario
@@ -231,8 +297,58 @@ fn slow_nodes_do_not_make_their_sets_move() {
         .into_keys()
         .step_by(5)
         .collect();
-    assert_eq!(scenario.run_round(), 0);
+    let old_regions = scenario.view.regions.clone();
+    scenario.run_until_stable();
+    for (old, new) in old_regions.values().zip(scenario.view.regions.values()) {
+        assert!(is_same_node_set(&old.nodes, &new.nodes));
+        let was_slow = scenario.slow_nodes.contains(&old.nodes[0]);
+        assert_eq!(old.nodes[0] != new.nodes[0], was_slow);
+    }
     scenario.slow_nodes.clear();
     let move_count = scenario.run_round();
     assert!((1..=117).contains(&move_count), "{move_count} moves");
+}
+
+#[test]
+fn replaces_all_slow_nodes_of_a_set_but_one() {
+    for slow_count in 1..=3 {
+        let mut scenario = Scenario::for_new_torus(72, 3);
+        scenario.slow_nodes = scenario.view.regions[&RegionId(187)].nodes[..slow_count].into();
+        assert!(scenario.run_round() > 0);
+        assert_eq!(scenario.run_round(), 0);
+        scenario.assert_distinct_racks();
+        assert_eq!(scenario.count_replica_sets(), 7);
+        for region in scenario.view.regions.values() {
+            let is_slow = |node: &&NodeId| scenario.slow_nodes.contains(node);
+            assert!(
+                !is_slow(&&region.nodes[0]) && region.nodes.iter().filter(is_slow).count() <= 1
+            );
+        }
+    }
+}
+
+#[test]
+fn a_heavy_region_gets_its_own_node_with_or_without_idle_ones() {
+    for (node_count, is_pinned, expected_move_count) in [
+        (200, false, 1..=1),
+        (200, true, 5..=50),
+        (21, false, 1..=50),
+        (3, false, 199..=199),
+    ] {
+        let mut scenario = Scenario::for_new_torus(node_count, 1);
+        scenario.tick_loads[187] = 3.0;
+        (scenario.view.regions.entry(RegionId(187)).or_default()).is_pinned = is_pinned;
+        let move_count = scenario.run_round();
+        assert!(
+            expected_move_count.contains(&move_count),
+            "{node_count}: {move_count}"
+        );
+        scenario.run_until_stable();
+        let leader = scenario.view.regions[&RegionId(187)].nodes[0];
+        assert_eq!(
+            scenario.count_led_regions(false)[&leader],
+            1,
+            "{node_count}"
+        );
+    }
 }
