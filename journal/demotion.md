@@ -30,7 +30,39 @@ schedules into blocked ones, and costs four membership entries per group for eve
 the longest delays that still cover a restart 1 s after a kill and 2 s after a silent loss. They remove 5,946 interventions and
 add 251. What remains is a disk loss that overlaps another fault, so that no demotion of the lost replica can commit.
 
+## With spare machines (0.4.0)
+
+The directory now replaces a silent voter after about 2 s, and the loss of a zone must need no operator, also beside a slow machine.
+A demoted replica breaks that: a machine that pauses for 2 s is demoted, another is lost, and the first cannot vote when it resumes.
+We expected the best policy to demote only where no replacement comes soon. A delay above the replacement's duration expresses that
+without any knowledge of zones, and also covers a directory that is down.
+
+`outages.rs` now begins a replacement 3 s into a silence, lets a fourth of the faults after a machine's loss lose a second machine, and
+counts three remedies. A release beside an emptied node is automatic and not counted. Seeds 2,000 to 11,999, on six nodes:
+
+| Demotion after a kill, after silence | `region recover` | Empty node | Salvage | Any | Of those, only silence and one loss | Other outage, s | Demotions |
+|---|---|---|---|---|---|---|---|
+| Never | 723 | 0 | 236 | 959 | 0 | 11,735 | 0 |
+| 5 s, 5 s (only if no replacement came) | 723 | 0 | 236 | 959 | 0 | 11,735 | 200 |
+| 250 ms, 1.5 s (0.3.0) | 420 | 241 | 128 | 789 | 17 | 10,653 | 6,851 |
+| **250 ms, 5 s** | 467 | 187 | 149 | 803 | 0 | 10,875 | 3,930 |
+| At once, 5 s | 347 | 275 | 123 | 745 | 0 | 10,358 | 5,045 |
+
+On three nodes, 1,155 schedules need `region recover` without demotion. With 250 ms and 1.5 s, 512 do, and 185 need an empty node. That policy stays.
+
+- The expected winner is as bad as no demotion. A killed process must rejoin through both others anyway, so it could not have stood in
+  for one, and demoting it costs nothing.
+- Demotion lowers the number of salvages. Once the first lost voter is demoted, the survivor holds every commit.
+- A voter that is lost while the third replica is demoted needs no salvage. The survivor restores it on an empty node with the same ID.
+  Only a second machine that is lost before the first is demoted or replaced does, and the test asserts that.
+- We chose 250 ms and 5 s. It needs 2% more operators than the old policy, but none where machines only pause and one is lost.
+  Demoting at once needs 7% fewer, but trades the cheap remedy for the dearer one, and costs four entries per group for each reset connection.
+- The cost: on four or more machines, a restart must follow a silent loss by about 4 s instead of 2 s, or else it needs `region recover`.
+  `loss_and_restart_zirconia.toml` therefore restarts after 6 s.
+
 ## Rules that the cost required
+
+The rules on recoveries describe 0.3.0. [`release.md`](release.md) has their replacement.
 
 - **The other follower must confirm.** Otherwise a cut between the leader and one follower demotes the only replica that could
   succeed the leader together with the third.

@@ -79,39 +79,21 @@ pub struct TickRateRequest {
 pub struct RecoveryRequest {
     /// Whether to return the report without changing anything.
     pub dry_run: bool,
-    /// Whether to recover from less than a quorum of replicas, which may discard commits.
-    #[serde(default)]
-    pub accept_data_loss: bool,
-    /// The nodes that the caller knows to be stopped or lost. A recovery that may discard commits
-    /// is refused while any other node is silent, because that node may still run the group.
-    #[serde(default)]
-    pub stopped_nodes: Vec<u32>,
-    /// Every node that the caller knows, as in the cluster file. One that joined while the reachable
-    /// nodes were down may hold later commits.
-    #[serde(default)]
-    pub known_nodes: Vec<u32>,
-    /// The `term` of the caller's latest recovery of this group. If the reachable logs precede that
-    /// recovery, another one needs `accept_data_loss`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub known_term: Option<u64>,
 }
 
-/// What the recovery of a group keeps and risks.
+/// What the release of a group has found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveryReport {
-    /// The node whose replica becomes the group's state.
+    /// The surviving voter with the longest log.
     pub survivor: u32,
     /// The last log entry of each reachable replica.
     pub replicas: Vec<ReplicaLog>,
-    /// Nodes that may hold later entries, which the recovery discards.
+    /// The nodes whose voters are lost.
     pub unreachable_nodes: Vec<u32>,
-    /// What may be lost.
+    /// The condition on which no commit is lost.
     pub risks: Vec<String>,
-    /// Whether the group was restarted; false for a dry run.
+    /// Whether the group was released; false for a dry run.
     pub is_applied: bool,
-    /// The term in which the group continues, for the `known_term` of its next recovery; 0 for a dry run.
-    #[serde(default)]
-    pub term: u64,
     /// As `?revision=`, it limits a recovery to the state that this report describes.
     #[serde(default)]
     pub revision: String,

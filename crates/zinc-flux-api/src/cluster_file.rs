@@ -2,7 +2,6 @@
 //!
 //! Invariant: the file holds a token, so it is written atomically and only its owner can read it.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -21,10 +20,6 @@ pub struct ClusterFile {
     pub world_id: Option<String>,
     /// The nodes.
     pub nodes: Vec<ClusterNode>,
-    /// The `term` of each group's latest recovery with this file, by `WORLD_ID/GROUP`, where `GROUP`
-    /// is the argument of `region recover`.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub recovery_terms: BTreeMap<String, u64>,
 }
 
 /// One node in a [`ClusterFile`].

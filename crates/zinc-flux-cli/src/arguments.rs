@@ -425,15 +425,9 @@ pub struct RecoverArguments {
     /// A region's ID, `directory`, `registry-SHARD`, or `all` for every blocked group that discards no commit
     #[arg(value_name = "REGION", value_parser = parse_group)]
     pub group: Group,
-    /// List what is at risk, and change nothing
+    /// Make every check, and change nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// Continue from a single replica, and discard the commits that only the others hold
-    #[arg(long)]
-    pub accept_data_loss: bool,
-    /// Declare that these silent nodes are stopped or lost, and not partitioned
-    #[arg(long, value_name = "NODE", value_delimiter = ',')]
-    pub stopped_nodes: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]

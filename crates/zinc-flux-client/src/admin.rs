@@ -13,7 +13,7 @@ use zinc_flux_api::{
 use zinc_flux_ledger::world::WorldDefinition;
 
 use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT};
-use crate::{Client, ClientError, NodeReachability};
+use crate::{Client, ClientError};
 
 fn build_repair_request(path: &str, body: &impl Serialize) -> ApiRequest {
     (ApiRequest::new(Method::POST, path).with_json(body)).with_timeout(LONG_ATTEMPT_TIMEOUT)
@@ -175,7 +175,7 @@ impl Client {
             .map(drop)
     }
 
-    /// Restarts the group of `region`, which has lost its quorum, from its most current replica.
+    /// Lets the surviving majority of the voters of `region` rejoin without a lost one.
     pub async fn recover_region(
         &self,
         region: u32,
@@ -185,7 +185,7 @@ impl Client {
             .await
     }
 
-    /// Restarts the directory, which has lost its quorum, from its most current replica.
+    /// Like [`recover_region`](Self::recover_region), for the directory. The other groups need it first.
     pub async fn recover_directory(
         &self,
         request: RecoveryRequest,
@@ -194,7 +194,7 @@ impl Client {
             .await
     }
 
-    /// Restarts `shard` of the account registry, which has lost its quorum.
+    /// Like [`recover_region`](Self::recover_region), for `shard` of the account registry.
     pub async fn recover_shard(
         &self,
         shard: u32,
@@ -212,59 +212,16 @@ impl Client {
         self.transport.fetch_bytes(request).await.map(drop)
     }
 
+    /// Binds `repair` to the revision of a dry run, so that no delayed attempt applies to a later fault.
     async fn request_recovery(
         &self,
         path: String,
-        request: RecoveryRequest,
-    ) -> Result<RecoveryReport, ClientError> {
-        let mut unknown_key = None;
-        // Silent nodes do not matter to a group whose survivors are a quorum.
-        if !request.accept_data_loss && request.stopped_nodes.is_empty() {
-            match self.request_repair(path.clone(), &request).await {
-                Ok(report) => return Ok(report),
-                Err(ClientError::OutcomeUnknown { key, .. }) => unknown_key = Some(key),
-                Err(_) => {}
-            }
-        }
-        let result = self.request_checked_recovery(path, request).await;
-        result.map_err(|error| retain_unknown_outcome(error, unknown_key))
-    }
-
-    /// Before a recovery from one replica, checks `stopped_nodes` by contacting the nodes,
-    /// and adds those that refuse connections.
-    async fn request_checked_recovery(
-        &self,
-        path: String,
-        mut request: RecoveryRequest,
-    ) -> Result<RecoveryReport, ClientError> {
-        let status = self.get_status().await?;
-        for (node, reachability) in self.probe_silent_nodes(&status).await {
-            match reachability {
-                NodeReachability::Stopped => request.stopped_nodes.push(node),
-                NodeReachability::Running if request.stopped_nodes.contains(&node) => {
-                    return Err(ClientError::Invalid(format!(
-                        "node {node} is declared stopped, but it answers requests; stop it or repair the network"
-                    )));
-                }
-                NodeReachability::Running | NodeReachability::Silent => {}
-            }
-        }
-        self.request_repair(path, &request).await
-    }
-
-    /// Binds `repair` to the revision of a dry run, so that no delayed attempt applies to a later fault.
-    async fn request_repair(
-        &self,
-        path: String,
-        repair: &RecoveryRequest,
+        repair: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
         let deadline = Backoff::new(self.transport.config.retry_timeout).get_deadline();
         // The latest repair that may have executed.
         let mut unknown_key = None;
-        let dry_run = RecoveryRequest {
-            dry_run: true,
-            ..repair.clone()
-        };
+        let dry_run = RecoveryRequest { dry_run: true };
         loop {
             let request = build_repair_request(&path, &dry_run).without_effect();
             let report: RecoveryReport = (self.transport.fetch_json(request).await)
@@ -272,7 +229,7 @@ impl Client {
             if repair.dry_run {
                 return Ok(report);
             }
-            let request = build_repair_request(&path, repair).with_revision(&report.revision);
+            let request = build_repair_request(&path, &repair).with_revision(&report.revision);
             let error = match self.transport.fetch_json(request).await {
                 Err(error) => error,
                 report => return report,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 
@@ -18,8 +17,6 @@ pub(crate) trait LocalRegions {
     fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId);
     fn count_replicas(&self) -> usize;
     fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
-    /// Returns the record that a lossy recovery from this node's replica of `region` appends.
-    fn build_recovery_record(&self, region: RegionId) -> Option<Bytes>;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
     fn get_epoch(&self, region: RegionId) -> u64;
     /// Returns how late the node's ticks, timers and syncs are.

@@ -1,6 +1,6 @@
 //! The node-wide resources that every replica uses.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -10,7 +10,6 @@ use crate::disk::Disk;
 use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::peers::Peers;
-use crate::retained_log::RetainedLog;
 use crate::sync_meter::{HUNG_SYNC_DURATION, SlowSync};
 use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
 
@@ -30,8 +29,6 @@ pub(crate) struct Context {
     pub has_route_changes: bool,
     pub lazy_scheduler: LazyScheduler,
     pub tombstones: FxHashMap<GroupId, ReplicaReport>,
-    /// Each of these groups has a tombstone, and no initialized replica.
-    pub retained_logs: BTreeMap<GroupId, RetainedLog>,
     /// When to advance a replica. An obsolete timer only causes an advance without effect.
     pub timers: BTreeSet<(Duration, GroupId)>,
     /// Leaders that wait for their turn to send a snapshot.

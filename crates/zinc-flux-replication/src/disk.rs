@@ -35,6 +35,17 @@ pub(crate) struct Vote {
     pub candidate: u64,
 }
 
+impl Vote {
+    /// Returns the state of a replica that has not voted in `term`.
+    pub fn new(replica: ReplicaId, term: u64) -> Self {
+        Self {
+            replica,
+            term,
+            candidate: raft::INVALID_ID,
+        }
+    }
+}
+
 /// What one batch's sync releases.
 #[derive(Debug, Default)]
 pub(crate) struct BatchWaiters {
@@ -133,6 +144,11 @@ impl Disk {
         if batch == self.wal.get_open_batch_number() {
             &mut self.open_waiters
         } else {
+            assert!(
+                batch == self.synced_batch + 1 && self.sync_meter.is_syncing(),
+                "batch {batch} is neither open nor in flight; synced_batch is {}",
+                self.synced_batch
+            );
             &mut self.in_flight_waiters
         }
     }
@@ -177,6 +193,11 @@ impl Disk {
     }
 
     pub fn finish_batch(&mut self, now: Duration, batch: WriteBatch) -> BatchWaiters {
+        assert_eq!(
+            batch.get_number(),
+            self.synced_batch + 1,
+            "batches must be synced in order"
+        );
         self.synced_batch = batch.get_number();
         self.sync_meter.finish_sync(now);
         self.wal.handle_batch_synced(batch);

@@ -49,24 +49,3 @@ pub struct LogId {
     /// The position of the entry in the log.
     pub index: u64,
 }
-
-impl LogId {
-    /// A forced configuration skips this many terms, so that it outranks whatever a lost replica holds.
-    pub const FORCED_TERM_INCREMENT: u64 = 1 << 20;
-
-    /// A lossless recovery skips this many terms. Half of it exceeds the terms of the failed
-    /// elections that another survivor may have seen.
-    pub const RESUMED_TERM_INCREMENT: u64 = 1 << 10;
-
-    /// Whether a recovery has begun between this entry and `term`. Two recoveries of one history get
-    /// similar terms, in any order.
-    pub fn precedes_recovery(self, term: u64) -> bool {
-        self.term + Self::RESUMED_TERM_INCREMENT / 2 < term
-    }
-
-    /// Returns how often a group has been restarted from one replica before `term`, each time
-    /// possibly without some committed entries.
-    pub fn count_lossy_recoveries(term: u64) -> u64 {
-        term / Self::FORCED_TERM_INCREMENT
-    }
-}

@@ -24,7 +24,6 @@ mod peers;
 mod quorums;
 mod replica;
 mod replication;
-mod retained_log;
 mod status;
 mod sync_meter;
 
@@ -35,4 +34,4 @@ pub use message::{MessageError, encode_value};
 pub use outbox::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Outbox, REPLICATION_CHANNEL, split_packet};
 pub use quorums::Quorums;
 pub use replication::{GroupError, RecoveryError, Replication};
-pub use status::{GroupStatus, RejoinStatus, ReplicationCounters, RetainedLogStatus, Route};
+pub use status::{GroupStatus, RejoinStatus, ReplicationCounters, Route};

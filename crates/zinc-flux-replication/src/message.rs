@@ -144,8 +144,6 @@ pub(crate) enum GroupMessage<Data = Bytes> {
     ProbeReply {
         round: u64,
         reports: Vec<ReplicaReport>,
-        /// Whether the sender's replica has not read its own peers yet.
-        is_probing: bool,
     },
     /// Asks the receiver to mint a replica, to be added as a learner to the committed `membership`.
     CreateReplica {

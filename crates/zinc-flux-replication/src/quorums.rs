@@ -1,4 +1,4 @@
-//! The predicates that both the plan and the execution of a recovery use.
+//! Which voters can commit, for the decisions of a release and of a salvage.
 
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +32,6 @@ impl Quorums {
     /// Whether the voters on `nodes` can elect a leader in the committed configuration.
     pub fn can_elect_on(&self, nodes: &[NodeId]) -> bool {
         has_majorities(&self.voter_sets[0], |node| nodes.contains(node))
-    }
-
-    /// Whether `node` is a voter, whichever configuration is in effect.
-    pub fn has_voter(&self, node: NodeId) -> bool {
-        (self.voter_sets.iter()).all(|sets| sets.iter().any(|set| set.contains(&node)))
     }
 
     /// Whether either configuration is a joint one.

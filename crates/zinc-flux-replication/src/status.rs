@@ -42,8 +42,8 @@ pub struct GroupStatus {
     pub voter_sets: Vec<Vec<NodeId>>,
     /// The quorums of the configurations that may be in effect.
     pub quorums: Quorums,
-    /// Whether the replica was read from disk as the only voter of a recovery. Another history may
-    /// have committed since, so it waits for that history's replicas or for another recovery.
+    /// Whether a recovery of format 3 has left the replica as the only voter. Another history may have
+    /// committed since, so it never leads. A leader of that history replaces it, or else a salvage reads it.
     pub is_stranded: bool,
     /// Whether the replica was read from disk as the only voter of a new group. The group may have
     /// grown since, so it waits for that history's replicas or for its creator to supersede it.
@@ -77,17 +77,6 @@ pub struct GroupStatus {
     pub last_log_id: LogId,
     /// The index of the last delivered entry.
     pub applied_index: u64,
-}
-
-/// The log that a node has kept since a recovery replaced its replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetainedLogStatus {
-    /// The last entry in the log.
-    pub last_log_id: LogId,
-    /// The entry of the configuration that replaced the replica.
-    pub replacement_id: LogId,
-    /// The node of that configuration's only voter.
-    pub replacement_node: NodeId,
 }
 
 /// Totals since the start of the node.

@@ -42,7 +42,7 @@ pub async fn run_region_command(
             client.resume_region(region).await?;
             print_line(format!("Region {region} may tick."))
         }
-        RegionCommand::Recover(arguments) => recover_group(&client, &connection, arguments).await,
+        RegionCommand::Recover(arguments) => recover_group(&client, arguments).await,
     }
 }
 

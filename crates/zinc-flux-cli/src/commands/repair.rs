@@ -2,108 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use futures_util::{StreamExt, future, stream};
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
 use zinc_flux::cluster::control::NO_RECOVERY_NEEDED;
-use zinc_flux_api::{ClusterStatus, RecoveryReport, RecoveryRequest};
-use zinc_flux_client::{Client, ClientError, NodeReachability};
+use zinc_flux_api::{ClusterStatus, GroupStatus, RecoveryReport, RecoveryRequest};
+use zinc_flux_client::{Client, ClientError};
 
-use crate::arguments::{Connection, Group, RecoverArguments};
-use crate::cluster_file::RecoveryTerms;
+use crate::arguments::{Group, RecoverArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
 
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
-pub async fn recover_group(
-    client: &Client,
-    connection: &Connection,
-    arguments: RecoverArguments,
-) -> Result<()> {
-    let cluster_file = connection.load_cluster_file()?;
-    let (group, is_dry_run) = (arguments.group, arguments.dry_run);
-    let is_single_group = !matches!(group, Group::All);
-    ensure!(
-        is_single_group || !arguments.accept_data_loss,
-        "--accept-data-loss needs one group, not `all`"
-    );
-    let mut request = RecoveryRequest {
-        dry_run: is_dry_run,
-        accept_data_loss: arguments.accept_data_loss || (is_dry_run && is_single_group),
-        stopped_nodes: arguments.stopped_nodes,
-        known_nodes: cluster_file.nodes.iter().map(|node| node.id).collect(),
-        known_term: None,
-    };
+pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Result<()> {
+    let dry_run = arguments.dry_run;
+    let request = RecoveryRequest { dry_run };
     // This also directs the following requests to a node that is not isolated.
     let status = client.get_status().await?;
-    // The client probes only the nodes of the status.
-    let unlisted_nodes = (cluster_file.nodes.iter())
-        .filter(|node| status.nodes.iter().all(|member| member.id != node.id));
-    let probes = unlisted_nodes.map(async |node| {
-        (client.probe_url(&node.http_url).await == NodeReachability::Stopped).then_some(node.id)
-    });
-    (request.stopped_nodes).extend(future::join_all(probes).await.into_iter().flatten());
-    let recovery = Recovery {
-        client,
-        request,
-        terms: RecoveryTerms::new(&connection.cluster, cluster_file, &status.world_id),
-    };
-    recovery.recover_groups(group, &status).await
-}
-
-/// The requests of one `region recover`.
-struct Recovery<'a> {
-    client: &'a Client,
-    request: RecoveryRequest,
-    terms: RecoveryTerms,
-}
-
-impl Recovery<'_> {
-    async fn recover_groups(&self, group: Group, status: &ClusterStatus) -> Result<()> {
-        print_recovery(&match group {
-            Group::All => return recover_leaderless_groups(self, status).await,
-            Group::Directory => self.recover_directory().await?,
-            Group::Shard(shard) => self.recover_shard(shard).await?,
-            Group::Region(region) => self.recover_region(region).await?,
-        })?;
-        print_completion(self.request.dry_run)
-    }
-
-    async fn recover_directory(&self) -> Result<RecoveryReport, ClientError> {
-        let send_request = |request| self.client.recover_directory(request);
-        self.request_recovery("directory".into(), send_request)
-            .await
-    }
-
-    async fn recover_shard(&self, shard: u32) -> Result<RecoveryReport, ClientError> {
-        let send_request = |request| self.client.recover_shard(shard, request);
-        self.request_recovery(format!("registry-{shard}"), send_request)
-            .await
-    }
-
-    async fn recover_region(&self, region: u32) -> Result<RecoveryReport, ClientError> {
-        let send_request = |request| self.client.recover_region(region, request);
-        self.request_recovery(region.to_string(), send_request)
-            .await
-    }
-
-    /// Sends the request with the known term of `group_name`, and records the term of its report.
-    async fn request_recovery<F: Future<Output = Result<RecoveryReport, ClientError>>>(
-        &self,
-        group_name: String,
-        send_request: impl FnOnce(RecoveryRequest) -> F,
-    ) -> Result<RecoveryReport, ClientError> {
-        let request = RecoveryRequest {
-            known_term: self.terms.get_known_term(&group_name),
-            ..self.request.clone()
-        };
-        let report = send_request(request).await?;
-        if report.term > 0 {
-            self.terms.record_term(&group_name, report.term).await;
-        }
-        Ok(report)
-    }
+    print_recovery(&match arguments.group {
+        Group::All => return recover_leaderless_groups(client, &request, &status).await,
+        Group::Directory => client.recover_directory(request).await?,
+        Group::Shard(shard) => client.recover_shard(shard, request).await?,
+        Group::Region(region) => client.recover_region(region, request).await?,
+    })?;
+    print_completion(dry_run)
 }
 
 fn print_completion(is_dry_run: bool) -> Result<()> {
@@ -116,7 +39,11 @@ fn print_completion(is_dry_run: bool) -> Result<()> {
 
 /// Prints one line per recovered group, and per cause of failures.
 /// A failure does not prevent the recovery of the other groups.
-async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStatus) -> Result<()> {
+async fn recover_leaderless_groups(
+    client: &Client,
+    request: &RecoveryRequest,
+    status: &ClusterStatus,
+) -> Result<()> {
     let mut groups = status
         .regions
         .iter()
@@ -149,21 +76,37 @@ async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStat
         }
     };
     if status.directory.leader.is_none() {
-        print_result("the directory", recovery.recover_directory().await)?;
+        print_result(
+            "the directory",
+            client.recover_directory(request.clone()).await,
+        )?;
+        if request.dry_run {
+            print_line("The other groups can be checked once the directory serves.")?;
+        }
     }
-    let shards = (status.registry.iter()).filter(|shard| shard.group.leader.is_none());
+    let is_due = |group: &GroupStatus| {
+        group.leader.is_none() && !(request.dry_run && status.directory.leader.is_none())
+    };
+    let shards = (status.registry.iter()).filter(|shard| is_due(&shard.group));
     let mut results = stream::iter(shards)
-        .map(async |shard| (shard.id, recovery.recover_shard(shard.id).await))
+        .map(async |shard| {
+            (
+                shard.id,
+                client.recover_shard(shard.id, request.clone()).await,
+            )
+        })
         .buffered(CONCURRENT_REQUEST_COUNT);
     while let Some((shard, result)) = results.next().await {
         print_result(&format!("registry shard {shard}"), result)?;
     }
-    let regions = status
-        .regions
-        .iter()
-        .filter(|region| region.group.leader.is_none());
+    let regions = status.regions.iter().filter(|region| is_due(&region.group));
     let mut results = stream::iter(regions)
-        .map(async |region| (region.id, recovery.recover_region(region.id).await))
+        .map(async |region| {
+            (
+                region.id,
+                client.recover_region(region.id, request.clone()).await,
+            )
+        })
         .buffered(CONCURRENT_REQUEST_COUNT);
     while let Some((region, result)) = results.next().await {
         print_result(&format!("region {region}"), result)?;
@@ -181,35 +124,24 @@ async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStat
             "Each group without a leader has a quorum, so nothing was changed. If one elects none, connect its replicas; see `zinc-flux status`.",
         );
     }
-    print_completion(recovery.request.dry_run)
+    print_completion(request.dry_run)
 }
 
 fn print_recovery(report: &RecoveryReport) -> Result<()> {
     let reachable_rows = report.replicas.iter().map(|replica| {
-        let action = if replica.node == report.survivor {
-            "kept"
-        } else {
-            "updated"
-        };
         [
             replica.node.to_string(),
             format!("term {}, index {}", replica.term, replica.index),
-            action.to_owned(),
+            "kept".to_owned(),
         ]
     });
-    let unreachable_rows = report.unreachable_nodes.iter().map(|node| {
-        [
-            node.to_string(),
-            "unreachable".to_owned(),
-            "replaced".to_owned(),
-        ]
-    });
+    let unreachable_rows = report
+        .unreachable_nodes
+        .iter()
+        .map(|node| [node.to_string(), "lost".to_owned(), "replaced".to_owned()]);
     print_table(
         &["NODE", "LAST LOG ENTRY", "REPLICA"],
         reachable_rows.chain(unreachable_rows),
     )?;
-    report
-        .risks
-        .iter()
-        .try_for_each(|risk| print_line(format!("At risk: {risk}")))
+    report.risks.iter().try_for_each(print_line)
 }

@@ -187,7 +187,7 @@ fn list_probe_problems(status: &ClusterStatus, probes: &Probes) -> Vec<ClusterPr
             "running, but starting or partitioned; check the peer port and the node's log";
         (running_nodes, message)
     } else if status.is_partial && !probes.is_empty() && stopped_nodes.len() == probes.len() {
-        let message = "stopped, so their groups have no quorum; start them, or if their data cannot return, run `zinc-flux region recover all --dry-run`";
+        let message = "stopped, so their groups have no quorum; unless they return, run `zinc-flux salvage --dry-run`";
         (stopped_nodes, message)
     } else {
         return Vec::new();

@@ -23,8 +23,7 @@ use super::successor::{check_succession, write_successor};
 use crate::arguments::UpArguments;
 use crate::atomic_file::write_json_file;
 use crate::cluster_file::{
-    MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, load_recovery_terms,
-    lock_cluster_file,
+    MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, lock_cluster_file,
 };
 use crate::connection::{POLL_INTERVAL, create_client};
 use crate::output::{escape_control_characters, format_list, print_line, start_progress_bar};
@@ -159,7 +158,6 @@ impl LocalCluster {
             .context("no node configuration has an http.bootstrap_token")?;
         let mut cluster_file = build_cluster_file(&self.directory, token, &self.configs)?;
         let lock = lock_cluster_file(&self.directory)?;
-        cluster_file.recovery_terms = load_recovery_terms(&self.directory);
         let [cluster_path, starting_path] =
             [CLUSTER_FILE_NAME, STARTING_FILE_NAME].map(|name| self.directory.join(name));
         if cluster_path.exists() {

@@ -47,7 +47,7 @@ fn an_isolated_node_neither_reports_nor_recovers_a_live_majority() {
         output.contains("partitioned  ") && output.contains("(1 at 60 Hz, 5 at 1 Hz, 3 at 0.1 Hz)")
     });
     assert_eq!(api.try_request(2, "/readyz", None).unwrap().0, 503);
-    for options in ["--dry-run", "--accept-data-loss --stopped-nodes 0,1"] {
+    for options in ["--dry-run", ""] {
         let command = format!("region recover 5 {options} --cluster isolated.json");
         workspace.assert_failure(&command, 2, "has a quorum and needs no recovery");
     }
@@ -68,29 +68,28 @@ fn an_isolated_node_neither_reports_nor_recovers_a_live_majority() {
         "{output}"
     );
     let message = String::from_utf8(recovery.stderr).unwrap();
-    assert!(message.contains("nodes [0, 1] are silent"), "{message}");
+    assert!(message.contains("voters are a minority"), "{message}");
     api.wait_for_tick(FAST_REGION);
 }
 
 #[test]
-fn a_recovery_from_one_replica_needs_each_other_node_stopped_or_declared() {
+fn status_and_recover_name_the_salvage_of_a_minority() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     cluster.stop_nodes(&[0, 1], Signal::KILL);
-    wait_until("status names the recovery", || {
-        (cluster.workspace.run_command("status")).contains("nodes 0,1: stopped")
+    let workspace = &cluster.workspace;
+    wait_until("status names the salvage", || {
+        let output = workspace.run_command("status");
+        output.contains("nodes 0,1: stopped") && output.contains("zinc-flux salvage")
     });
-    cluster.workspace.run_command("region recover 4 --dry-run");
-
-    // A listener that never answers stands for a lost machine.
-    let url = cluster.read_cluster_file()["nodes"][1]["http_url"].take();
-    let address = url.as_str().unwrap().trim_start_matches("http://");
-    let _listener = std::net::TcpListener::bind(address).unwrap();
-    let (workspace, command) = (&cluster.workspace, "region recover 4 --accept-data-loss");
-    workspace.assert_failure(command, 2, "nodes [1] are silent");
-    workspace.run_command(&format!("{command} --stopped-nodes 1"));
-    wait_until("the survivor leads the region", || {
-        workspace.run_json_command("status")["regions"][4]["leader"] == 2
-    });
+    workspace.assert_failure("region recover 4", 2, "zinc-flux salvage");
+    workspace.assert_failure("region recover all", 3, "not recovered");
+    for option in ["--accept-data-loss", "--stopped-nodes 0,1"] {
+        workspace.assert_failure(
+            &format!("region recover 4 {option}"),
+            2,
+            "unexpected argument",
+        );
+    }
 }
 
 #[test]

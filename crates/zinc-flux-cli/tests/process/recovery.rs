@@ -1,11 +1,7 @@
 //! Process and disk faults under player load.
 
 use std::fs;
-use std::io::Write;
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -93,30 +89,36 @@ fn old_empty_and_corrupt_disks_catch_up() {
 }
 
 #[test]
-fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_disk() {
+fn crash_of_all_nodes_and_one_emptied_disk_need_no_operator() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let players = Players::start(&cluster.connect_api());
     players.wait_for_progress();
     cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
     fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     cluster.restart_nodes(&[0, 1, 2]);
+    players.wait_for_progress();
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
+fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_machine() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let players = Players::start(&cluster.connect_api());
+    players.wait_for_progress();
+    cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
+    fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.restart_nodes(&[1, 2]);
     let workspace = &cluster.workspace;
-    wait_until(
-        "a dry run succeeds for the directory, the registry and each region",
-        || {
-            let output = workspace.try_command("region recover all --dry-run");
-            String::from_utf8_lossy(&output.stdout)
-                .matches("are a quorum")
-                .count()
-                == 11
-        },
-    );
-    assert!(
-        workspace
-            .run_command("status")
-            .contains("region recover all")
-    );
-    workspace.run_command("region recover all");
+    wait_until("status names the release", || {
+        let output = workspace.try_command("status").stdout;
+        String::from_utf8_lossy(&output).contains("region recover all")
+    });
+    let output = workspace.run_command("region recover all --dry-run");
+    assert!(output.contains("nothing was changed"), "{output}");
+    let output = workspace.run_command("region recover all");
+    assert_eq!(output.matches("took part in every commit").count(), 11);
+    players.wait_for_progress();
+    cluster.restart_nodes(&[0]);
     players.stop_and_verify(&mut cluster);
 }
 
@@ -136,98 +138,26 @@ fn recovers_a_region_with_the_greatest_id() {
         let response = api.try_request(2, "/v1/regions/99999999/feed", None);
         response.is_some_and(|(status, _)| status == 200)
     });
-    cluster.stop_nodes(&[0, 1], Signal::KILL);
-    (cluster.workspace)
-        .run_command("region recover 99999999 --accept-data-loss --stopped-nodes 0,1");
-    wait_until("the survivor leads the region", || {
-        get_region(&cluster)["leader"] == 2
-    });
-}
-
-/// Kills node 2 of three and then node 1. Also returns the directory's key in `recovery_terms`.
-fn start_cluster_without_quorum() -> (Cluster, String) {
-    let mut cluster = Cluster::start("world.toml --nodes 3");
-    let status = cluster.workspace.run_json_command("status");
-    let key = format!("{}/directory", status["world_id"].as_str().unwrap());
-    wait_until("nodes 0 and 1 vote", || {
-        let output = cluster.workspace.try_command("node check-restart 2");
-        output.status.success()
-    });
-    cluster.stop_nodes(&[2], Signal::KILL);
-    wait_until("the directory has demoted node 2", || {
-        cluster.workspace.run_json_command("status")["directory"]["demoted_replica"] == 2
-    });
-    cluster.stop_nodes(&[1], Signal::KILL);
-    (cluster, key)
-}
-
-#[test]
-fn cluster_file_has_the_term_before_the_recovery_is_printed() {
-    let (cluster, key) = start_cluster_without_quorum();
-    // The command blocks at its first line, because nothing reads this full socket.
-    let (_reader, mut output) = UnixStream::pair().unwrap();
-    output.set_nonblocking(true).unwrap();
-    while output.write(&[0; 4096]).is_ok() {}
-    output.set_nonblocking(false).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_zinc-flux"));
-    command
-        .args("region recover directory --accept-data-loss --cluster".split(' '))
-        .arg(cluster.workspace.get_path("zinc-flux-data/cluster.json"))
-        .stdout(OwnedFd::from(output));
-    let mut child = command.spawn().unwrap();
-    wait_until("the cluster file has the term", || {
-        // A refused command prints only to standard error.
-        if child.try_wait().unwrap().is_some() {
-            child = command.spawn().unwrap();
-        }
-        cluster.read_cluster_file()["recovery_terms"][&key].is_u64()
-    });
-    child.kill().unwrap();
-    child.wait().unwrap();
-}
-
-#[test]
-fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
-    let (mut cluster, key) = start_cluster_without_quorum();
-    let assert_recovery = |cluster: &Cluster, options: &str, expected_text: &str| {
-        wait_until(expected_text, || {
-            let command = format!("region recover directory {options}");
-            let output = cluster.workspace.try_command(&command);
-            String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
-                .contains(expected_text)
-        })
-    };
-    assert_recovery(
-        &cluster,
-        "--accept-data-loss --dry-run",
-        "nothing was changed",
-    );
-    assert!(cluster.read_cluster_file()["recovery_terms"].is_null());
-    assert_recovery(&cluster, "--accept-data-loss", "The recovery is complete");
-    cluster.stop_nodes(&[0], Signal::KILL);
-    let terms = cluster.read_cluster_file()["recovery_terms"].take();
-    assert!(terms[&key].is_u64(), "{terms}");
-
-    // Node 1 is one of the two voters of the replaced history. Each restart rewrites the file.
+    cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
     cluster.restart_nodes(&[1, 2]);
-    assert_recovery(&cluster, "", "needs --accept-data-loss");
-    assert_eq!(cluster.read_cluster_file()["recovery_terms"], terms);
+    for group in ["directory", "99999999"] {
+        let command = format!("region recover {group}");
+        wait_until(&command, || {
+            cluster.workspace.try_command(&command).status.success()
+        });
+    }
+    wait_until("a survivor leads the region", || {
+        get_region(&cluster)["leader"].is_u64()
+    });
 }
 
 #[test]
-fn up_keeps_the_recovery_terms_of_the_cluster_file() {
-    let mut cluster = Cluster::start("world.toml --nodes 1");
-    cluster.stop_supervisor(Signal::TERM);
-    let (mut file, terms) = (cluster.read_cluster_file(), json!({ "4": 1025 }));
-    file["recovery_terms"] = terms.clone();
-    let path = cluster.workspace.get_path("zinc-flux-data/cluster.json");
-    let old_text = file.to_string();
-    fs::write(&path, &old_text).unwrap();
-    cluster.spawn_supervisor("world.toml --nodes 1");
-    wait_until("up has replaced the file", || {
-        fs::read_to_string(&path).is_ok_and(|text| text != old_text)
-    });
-    assert_eq!(cluster.read_cluster_file()["recovery_terms"], terms);
+fn cluster_file_with_the_recovery_terms_of_an_earlier_release_is_read() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    let mut file = cluster.read_cluster_file();
+    file["recovery_terms"] = json!({ "world/4": 1025 });
+    fs::write(cluster.workspace.get_path("old.json"), file.to_string()).unwrap();
+    cluster.workspace.run_command("audit --cluster old.json");
 }
 
 #[test]

@@ -12,7 +12,6 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::access::AccessMonitor;
-use super::empty_disk::EmptyDiskMarker;
 use super::executor::DirectiveExecutor;
 use super::partner_silence::PartnerSilence;
 use super::protocol::{ControlResult, DIRECTORY_LEADER};
@@ -52,7 +51,8 @@ pub(super) struct Agent {
     pub config_status: ConfigStatus,
     pub partner_silence: PartnerSilence,
     cache: ViewCache,
-    empty_disk: EmptyDiskMarker,
+    /// Whether the process found a view on its disk.
+    has_stored_view: bool,
     executor: DirectiveExecutor,
     tick_meter: TickMeter,
     next_report_time: Duration,
@@ -76,7 +76,7 @@ impl Agent {
             access: AccessMonitor::default(),
             config_status: ConfigStatus::default(),
             partner_silence: PartnerSilence::default(),
-            empty_disk: EmptyDiskMarker::new(&cache.view, node_values),
+            has_stored_view: cache.view.world.is_some(),
             cache,
             executor: DirectiveExecutor::default(),
             tick_meter: TickMeter::default(),
@@ -167,10 +167,6 @@ impl Agent {
     ) {
         let report = self.build_report(context, regions, shards);
         self.update_region_registries(context, &report);
-        let view = &self.cache.view;
-        (context.replication).query_retained_groups(|group| {
-            view.find_group_nodes(group).into_iter().flatten().copied()
-        });
         let config = &context.config;
         let descriptor = Box::new(NodeDescriptor {
             peer_address: config.peer_address.clone(),
@@ -221,7 +217,6 @@ impl Agent {
                 self.has_reached_directory = true;
                 self.access
                     .handle_directory_response(context.now.monotonic, self.report_time);
-                self.empty_disk.is_set &= !directives.contains(&Directive::ClearEmptyDisk);
                 let clock_range_ms = directives.iter().find_map(|directive| match directive {
                     Directive::RecordClockRange(range_ms) => Some(range_ms),
                     _ => None,
@@ -236,7 +231,7 @@ impl Agent {
             }
             Err(_) if is_report => {
                 self.access.handle_report_timeout(context, &self.cache.view);
-                self.required_groups.trusts_stored_view = !self.empty_disk.is_set;
+                self.required_groups.trusts_stored_view = self.has_stored_view;
                 // The directory may have moved, so any peer's view can be newer than this one.
                 let groups = self.cache.assigned_groups.iter().take(4);
                 let local_route = context
@@ -274,7 +269,6 @@ impl Agent {
     }
 
     pub fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
-        self.empty_disk.write_changes(context);
         let changes_world = update.pages.iter().any(|page| page.key == PageKey::World);
         if self.cache.apply_update(context, update) && changes_world {
             self.schedule_report(context);
@@ -315,11 +309,9 @@ impl Agent {
             is_stopping: self.is_stopping,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
-            has_empty_disk: self.empty_disk.is_set,
             needs_departures: !self.required_groups.has_all_departures,
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
-            discarded_members: self.cache.discarded_members.descriptors.clone(),
             start_error: self.config_status.start_error.clone(),
             certificate_expiry: self
                 .config_status
@@ -343,6 +335,11 @@ impl Agent {
             report
                 .demotions
                 .extend(demotion.map(|demotion| (group, demotion)));
+            if let Some(replica) = &replica
+                && !(replica.can_vote && context.replication.get_leader(group).is_some())
+            {
+                report.leaderless_replicas.push((group, replica.clone()));
+            }
             let Some(replica) = replica.filter(|replica| replica.can_vote) else {
                 report.lagging_groups.push(group);
                 continue;
@@ -412,9 +409,7 @@ impl Agent {
             view_version: self.cache.view.version,
             has_world: self.has_world(context),
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
-            has_empty_disk: self.empty_disk.is_set,
             membership_term: context.replication.get_membership_term(group),
-            retained_log: context.replication.get_retained_log(group),
             replica,
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
+use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use super::Control;
 use super::directory::DirectoryState;
@@ -28,6 +28,8 @@ use crate::message::{
 use crate::registry::encode_empty_shard;
 use crate::request::ReplyTo;
 
+/// A new attempt to create a group skips this many terms, which exceeds the earlier one's elections.
+pub(super) const SUPERSEDING_TERM_INCREMENT: u64 = 1 << 10;
 const STEP_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Control {
@@ -298,7 +300,7 @@ fn find_creation_term(broadcast: &BroadcastResult) -> Option<u64> {
         };
         let used_term =
             (probe.replica.as_ref().map(|replica| replica.term)).max(probe.membership_term);
-        let min_term = used_term.map_or(0, |term| term + LogId::RESUMED_TERM_INCREMENT);
+        let min_term = used_term.map_or(0, |term| term + SUPERSEDING_TERM_INCREMENT);
         is_superseded.then_some(term.max(min_term))
     })
 }

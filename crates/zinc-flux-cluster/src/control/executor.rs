@@ -68,7 +68,6 @@ impl DirectiveExecutor {
                 }
                 Directive::CreateShard(_)
                 | Directive::AwaitReplacement(_)
-                | Directive::ClearEmptyDisk
                 | Directive::ConfirmDepartures
                 | Directive::RecordClockRange(_) => {}
                 Directive::TransferLeadership(group, node) => self.hand_over(context, group, node),

@@ -15,6 +15,7 @@ use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
+use super::release::FormerNodes;
 use super::restart_check::{check_restart, list_live_partners};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
@@ -71,6 +72,8 @@ impl Control {
         let mut status = build_status(
             &collect_observations(broadcast),
             view,
+            // No other group is released before the directory serves.
+            &FormerNodes::default(),
             context.config.node_id,
         );
         status.is_partial |= cause.is_some();

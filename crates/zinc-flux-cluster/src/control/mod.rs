@@ -7,9 +7,7 @@ mod access;
 mod agent;
 mod creation;
 mod directory;
-mod discarded_members;
 mod disk_check;
-mod empty_disk;
 mod executor;
 mod handover_queue;
 mod inspection;
@@ -20,7 +18,6 @@ mod partner_silence;
 mod placement;
 mod protocol;
 mod readiness;
-mod recovery;
 mod release;
 mod replica;
 mod restart_check;
@@ -46,8 +43,9 @@ pub use crate::message::{
     AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView, ConfigStatus,
     ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState,
     MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion, NodeDescriptor,
-    NodeOverview, RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, RestartCheck,
-    ShardOverview, ShardPlacement, TokenRecord, TopologyChange, WorldPlan, WorldSummary,
+    NodeOverview, RecoveryReport, RegionOverview, RegionPlacement, Remedy, ReplicaNodes,
+    RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange, WorldPlan,
+    WorldSummary,
 };
 use crate::registry::ShardHost;
 use crate::request::ReplyTo;
@@ -227,24 +225,11 @@ impl Control {
         use AnyControlRequest::{Peer, Public};
         let (expected_revision, request) = match request {
             Public(ControlRequest::Conditional(revision, request))
-                if matches!(
-                    *request,
-                    ControlRequest::ReleaseGroup { .. }
-                        | ControlRequest::RecoverGroup { .. }
-                        | ControlRequest::WithKnownTerm(..)
-                ) =>
+                if matches!(*request, ControlRequest::ReleaseGroup { .. }) =>
             {
                 (Some(revision), Public(*request))
             }
             request => (None, request),
-        };
-        let (known_term, request) = match request {
-            Public(ControlRequest::WithKnownTerm(term, request))
-                if matches!(*request, ControlRequest::RecoverGroup { .. }) =>
-            {
-                (term, Public(*request))
-            }
-            request => (0, request),
         };
         let is_diagnosis = matches!(
             request,
@@ -312,24 +297,6 @@ impl Control {
                 };
                 return self.begin_release(context, group, Some(caller));
             }
-            Public(ControlRequest::RecoverGroup {
-                group,
-                is_dry_run,
-                requires_quorum,
-                stopped_nodes,
-                known_nodes,
-            }) => {
-                let options = operation::RecoveryOptions {
-                    group,
-                    is_dry_run,
-                    requires_quorum,
-                    stopped_nodes,
-                    known_nodes,
-                    known_term,
-                    expected_revision,
-                };
-                self.begin_recovery(context, reply_to, options)
-            }
             Peer(PeerRequest::PushView(update)) => {
                 self.agent
                     .handle_pushed_view(context, reply_to.node, &update);
@@ -361,43 +328,6 @@ impl Control {
                 lost_nodes,
                 newest_node,
             }) => self.exclude_from_rejoin(context, group, &boot_ids, &lost_nodes, newest_node),
-            Peer(PeerRequest::RecordRecovery { group, boot_ids }) => {
-                self.record_recovery(context, reply_to, group, &boot_ids)
-            }
-            Peer(PeerRequest::StrandVoter {
-                group,
-                boot_id,
-                last_log_id,
-                lost_nodes,
-            }) => self.strand_voter(context, reply_to, group, boot_id, last_log_id, &lost_nodes),
-            Peer(PeerRequest::RestartGroup {
-                group,
-                boot_id,
-                last_log_id,
-                nodes,
-                lost_minority,
-            }) => self.restart_group(
-                context,
-                regions,
-                group,
-                (boot_id, last_log_id),
-                &nodes,
-                lost_minority,
-            ),
-            Peer(PeerRequest::RestartFromRetainedLog {
-                group,
-                boot_id,
-                last_log_id,
-                min_term,
-                nodes,
-            }) => self.restart_from_retained_log(
-                context,
-                group,
-                boot_id,
-                last_log_id,
-                min_term,
-                &nodes,
-            ),
             request => return self.directory.handle_request(context, reply_to, request),
         };
         send_outcome(context, reply_to, outcome);
@@ -493,14 +423,6 @@ impl Control {
             BroadcastPurpose::CheckDisks(reply_to, check) => {
                 (reply_to, finish_disk_check(check, &broadcast))
             }
-            BroadcastPurpose::ConfirmRecovery(reply_to, report, steps) => (
-                reply_to,
-                self.finish_recovery_step(context, reply_to, report, steps, &broadcast),
-            ),
-            BroadcastPurpose::RecoverGroup(reply_to, options) => (
-                reply_to,
-                self.finish_recovery_broadcast(context, reply_to, options, &broadcast),
-            ),
         };
         send_outcome(context, reply_to, outcome);
     }

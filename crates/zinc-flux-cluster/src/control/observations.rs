@@ -14,7 +14,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use self::restart_history::RestartHistory;
 use super::placement::is_same_node_set;
-use crate::message::peer::{Demotion, GroupReport, NodeReport};
+use crate::message::peer::{Demotion, GroupReport, NodeReport, ReplicaSummary};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
 
 /// A node is live for this long after a report.
@@ -22,8 +22,6 @@ pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
 
 struct NodeObservation {
     report_time: Duration,
-    /// The time of the first of the consecutive reports with `has_empty_disk`.
-    empty_disk_time: Option<Duration>,
     /// The report without its `led_groups`.
     report: NodeReport,
     led_groups: Vec<GroupId>,
@@ -53,8 +51,6 @@ fn is_placed_elsewhere(view: &ClusterView, group: GroupId, node: NodeId) -> bool
 impl Observations {
     pub fn record_report(&mut self, node: NodeId, mut report: NodeReport) {
         (self.restart_histories.entry(node).or_default()).record_report(self.now, &report);
-        let previous_time = (self.nodes.get(&node)).and_then(|previous| previous.empty_disk_time);
-        let empty_disk_time = (report.has_empty_disk).then(|| previous_time.unwrap_or(self.now));
         for group in self
             .nodes
             .remove(&node)
@@ -84,7 +80,6 @@ impl Observations {
             node,
             NodeObservation {
                 report_time: self.now,
-                empty_disk_time,
                 report,
                 led_groups,
             },
@@ -176,16 +171,11 @@ impl Observations {
         (self.get_live_report(node)).is_some_and(|report| report.has_hung_disk)
     }
 
-    /// Returns whether `node` reports an empty disk on which no group can depend: the node or the
-    /// world is new, or every group has reported a leader since.
-    pub fn can_clear_empty_disk(&self, view: &ClusterView, node: NodeId) -> bool {
-        let time = (self.nodes.get(&node)).and_then(|observation| observation.empty_disk_time);
-        time.is_some_and(|time| {
-            !view.is_running()
-                || !view.members.contains_key(&node)
-                || (self.now >= time + LIVENESS_TIMEOUT
-                    && (view.iter_groups()).all(|(group, _)| self.get_leader(group).is_some()))
-        })
+    /// Returns the replica of `group` that the live `node` reports as unable to vote or without a leader.
+    pub fn find_leaderless_replica(&self, group: GroupId, node: NodeId) -> Option<&ReplicaSummary> {
+        let replicas = &self.get_live_report(node)?.leaderless_replicas;
+        let index = replicas.binary_search_by_key(&group, |&(group, _)| group);
+        Some(&replicas[index.ok()?].1)
     }
 
     /// Returns whether a new replica on `node` could catch up.

@@ -3,42 +3,23 @@
 //! Invariant: every started operation resumes exactly once, because each of its requests ends with
 //! a response or a timeout.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::protocol::ControlResult;
 use super::release::{Release, ReleaseStep};
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
-    AnyControlRequest, ControlError, ControlResponse, Destination, RecoveryReport, RequestError,
-    RequestId, RestartCheck, WorldInput,
+    AnyControlRequest, ControlError, ControlResponse, Destination, RequestError, RequestId,
+    RestartCheck, WorldInput,
 };
 use crate::request::ReplyTo;
-
-/// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
-pub(super) struct RecoveryOptions {
-    pub group: GroupId,
-    pub is_dry_run: bool,
-    pub requires_quorum: bool,
-    pub stopped_nodes: Vec<NodeId>,
-    pub known_nodes: Vec<NodeId>,
-    /// The term that the caller's latest recovery of the group returned, or 0.
-    pub known_term: u64,
-    /// The last entry that the kept replica must have.
-    pub expected_revision: Option<LogId>,
-}
-
-/// A request that all of `recipients` must confirm before a recovery continues.
-pub(super) struct RecoveryStep {
-    pub request: PeerRequest,
-    pub recipients: Vec<NodeId>,
-}
 
 /// What to do with the result of one request.
 pub(super) enum Continuation {
@@ -59,8 +40,6 @@ pub(super) enum BroadcastPurpose {
     CheckRestart(ReplyTo, NodeId),
     CheckDisks(ReplyTo, RestartCheck),
     Release(Release, ReleaseStep),
-    RecoverGroup(ReplyTo, RecoveryOptions),
-    ConfirmRecovery(ReplyTo, RecoveryReport, VecDeque<RecoveryStep>),
 }
 
 /// The outcome of one request to several nodes.

@@ -8,10 +8,11 @@ use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::observations::Observations;
-use super::protocol::{SINGLE_VOTER_CAUSE, format_nodes};
+use super::protocol::format_nodes;
+use super::release::{FormerNodes, choose_remedy};
 use crate::message::{
     ClusterStatus, ClusterView, GroupOverview, GroupState, NodeOverview, RegionOverview,
-    RegionPlacement, ReplicaNodes, ShardId, ShardOverview, ShardPlacement,
+    RegionPlacement, Remedy, ReplicaNodes, ShardId, ShardOverview, ShardPlacement,
 };
 
 /// A region that achieves a smaller share of its nominal tick rate is overloaded.
@@ -20,6 +21,7 @@ const MIN_ACHIEVED_RATE_FRACTION: f64 = 0.9;
 struct StatusBuilder<'a> {
     observations: &'a Observations,
     view: &'a ClusterView,
+    former_nodes: &'a FormerNodes,
     observer: NodeId,
     live_count: usize,
     member_count: usize,
@@ -37,11 +39,13 @@ struct LeaderLoad {
 pub(super) fn build_status(
     observations: &Observations,
     view: &ClusterView,
+    former_nodes: &FormerNodes,
     observer: NodeId,
 ) -> ClusterStatus {
     let builder = StatusBuilder {
         observations,
         view,
+        former_nodes,
         observer,
         live_count: observations.count_live_members(view),
         member_count: view.iter_members().count(),
@@ -151,22 +155,30 @@ impl StatusBuilder<'_> {
         let leader = (observations.get_leader(group))
             .filter(|_| is_majority(voting_count) || reaches_all_voters);
         let status = observations.get_region_status(group);
+        let advice = (leader.is_none() && self.view.is_running() && !self.is_partial())
+            .then(|| choose_remedy(observations, self.view, self.former_nodes, group))
+            .flatten();
         let state = match leader {
             _ if !self.view.is_running() => GroupState::Creating,
-            Some(_) if voter_nodes.len() == 1 && target_nodes.len() > 1 => GroupState::Blocked,
             Some(_) if status.is_some_and(|status| status.is_paused) => GroupState::Paused,
             Some(_) => GroupState::Serving,
             None if self.is_partial() => GroupState::Unknown,
             None if is_majority(silent_nodes.len()) => GroupState::Unreachable,
-            None if is_majority(voting_count) => GroupState::Electing,
+            None if is_majority(voting_count) && advice.is_none() => GroupState::Electing,
             None => GroupState::Blocked,
         };
-        let mut blocked_cause = match (leader, state) {
-            (Some(_), GroupState::Blocked) => Some(SINGLE_VOTER_CAUSE.to_owned()),
-            _ => self.describe_state(group, state, &silent_nodes, &lagging_nodes),
-        };
-        if let (None, Some(cause), Some(node)) = (leader, &mut blocked_cause, demoted_node) {
-            *cause += &format!("; node {node} is demoted, so the group needs both other nodes");
+        let advice = matches!(state, GroupState::Blocked | GroupState::Unreachable).then(|| {
+            advice.unwrap_or((
+                Remedy::Wait,
+                "wait, or start or reconnect the silent nodes".to_owned(),
+            ))
+        });
+        let mut blocked_cause = self.describe_state(group, state, &silent_nodes, &lagging_nodes);
+        if let (Some(cause), Some((_, text))) = (&mut blocked_cause, &advice) {
+            if let Some(node) = demoted_node {
+                *cause += &format!("; node {node} is demoted, so the group needs both other nodes");
+            }
+            *cause += &format!("; {text}");
         }
         GroupOverview {
             state,
@@ -176,6 +188,7 @@ impl StatusBuilder<'_> {
             target_nodes: target_nodes.clone(),
             healthy_replica_count: healthy_count as u8,
             blocked_cause,
+            remedy: advice.map(|(remedy, _)| remedy),
         }
     }
 
@@ -186,20 +199,10 @@ impl StatusBuilder<'_> {
         silent_nodes: &[NodeId],
         lagging_nodes: &[NodeId],
     ) -> Option<String> {
-        let describe_recovery = || {
-            let argument = match (group, ShardId::from_group(group)) {
-                (GroupId::DIRECTORY, _) => "directory".to_owned(),
-                (_, Some(shard)) => format!("registry-{shard}"),
-                (_, None) => group.to_string(),
-            };
-            format!(
-                "if their data cannot return, run `zinc-flux region recover {argument} --dry-run`"
-            )
-        };
         Some(match state {
             GroupState::Serving => return None,
             GroupState::Creating if self.view.world.is_some() => {
-                "the creation is incomplete; `zinc-flux init` or `restore` continues it. If that makes no progress after a disk was lost, run `zinc-flux region recover all` first".to_owned()
+                "the creation is incomplete; `zinc-flux init` or `restore` continues it. If that makes no progress after a machine was lost, run `zinc-flux region recover all` first".to_owned()
             }
             GroupState::Creating => self.view.require_running().err()?.to_string(),
             GroupState::Paused => format!(
@@ -212,11 +215,9 @@ impl StatusBuilder<'_> {
                 "the state is unknown, because node {} reaches only {} of {} nodes",
                 self.observer, self.live_count, self.member_count
             ),
-            GroupState::Unreachable => format!(
-                "unreachable: nodes {} are silent; start or reconnect them, or {}",
-                format_nodes(silent_nodes),
-                describe_recovery()
-            ),
+            GroupState::Unreachable => {
+ format!("unreachable: nodes {} are silent", format_nodes(silent_nodes))
+}
             GroupState::Blocked => {
                 let (hung_nodes, lagging_nodes): (Vec<_>, Vec<_>) = (lagging_nodes.iter())
                     .partition(|&&node| self.observations.has_hung_disk(node));
@@ -229,11 +230,10 @@ impl StatusBuilder<'_> {
                     .filter(|(nodes, _)| !nodes.is_empty())
                     .map(|(nodes, state)| format!("nodes {} {state}", format_nodes(*nodes)))
                     .collect();
-                format!(
-                    "no quorum: {}; {}",
-                    causes.join(" and "),
-                    describe_recovery()
-                )
+                match causes.is_empty() {
+                    true => "no quorum while its voters change".to_owned(),
+                    false => format!("no quorum: {}", causes.join(" and ")),
+                }
             }
         })
     }

@@ -12,9 +12,6 @@ use crate::message::{
 };
 use crate::request::ReplyTo;
 
-/// Why a group that a recovery left with one voter does not serve.
-pub(super) const SINGLE_VOTER_CAUSE: &str = "only one voter, and a commit needs two; start another node, or add one with `zinc-flux node add`";
-
 pub(super) const DIRECTORY_LEADER: Destination = Destination::Leader(GroupId::DIRECTORY);
 
 /// The result of a handler. `Ok(None)` means that the handler has arranged a later response.

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{DemotionDelays, GroupId, NodeId, encode_value};
 
-use super::discarded_members::DiscardedMembers;
 use super::placement::REPLICA_COUNT;
 use crate::context::Context;
 use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
@@ -23,7 +22,6 @@ pub(super) struct ViewCache {
     pub assigned_groups: Vec<GroupId>,
     /// In ascending order.
     pub removed_nodes: Vec<NodeId>,
-    pub discarded_members: DiscardedMembers,
 }
 
 impl ViewCache {
@@ -42,7 +40,6 @@ impl ViewCache {
             view: Arc::new(view),
             assigned_groups: Vec::new(),
             removed_nodes: Vec::new(),
-            discarded_members: DiscardedMembers::new(node_values),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));
         cache.publish_view(context);
@@ -69,7 +66,6 @@ impl ViewCache {
             *view = ClusterView::default();
             return false;
         }
-        self.discarded_members.handle_update(context, view, update);
         for key in previous_keys
             .into_iter()
             .filter(|key| !view.page_versions.contains_key(key))

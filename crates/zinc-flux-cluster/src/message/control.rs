@@ -67,20 +67,6 @@ pub enum ControlRequest {
         /// The leader, optionally followed by followers. An empty list only removes the pin.
         nodes: Vec<NodeId>,
     },
-    /// Restarts a group that has lost its quorum from its most current replica. Returns `Recovery`.
-    RecoverGroup {
-        /// A region's group or the directory.
-        group: GroupId,
-        /// Whether to return the report without changing anything.
-        is_dry_run: bool,
-        /// Whether to refuse unless the reachable replicas hold every committed entry.
-        requires_quorum: bool,
-        /// The nodes that the caller knows to be stopped. No entry is discarded while any other
-        /// node is silent.
-        stopped_nodes: Vec<NodeId>,
-        /// Nodes that the caller knows to exist. They are asked even if the view lacks them.
-        known_nodes: Vec<NodeId>,
-    },
     /// Lets the surviving voters of a group rejoin without a lost one. Returns `Recovery`.
     ReleaseGroup {
         /// The group of a region, a shard or the directory.
@@ -134,15 +120,12 @@ pub enum ControlRequest {
         /// Why the receiving node refuses the change.
         error: ControlError,
     },
-    /// Executes `RecoverGroup` only at this revision, which is the last entry of the replica that it
+    /// Executes `ReleaseGroup` only at this revision, which is the last entry of the replica that it
     /// keeps. Otherwise it returns `Revision`.
     Conditional(LogId, Box<ControlRequest>),
     /// Executes `ChangeTopology` or `RefuseTopologyChange`, and detects the use of its key for
     /// another change by this checksum of its source, which also exists if that cannot be decoded.
     WithChecksum(u32, Box<ControlRequest>),
-    /// Executes `RecoverGroup` for a caller whose latest recovery of that group returned this
-    /// `term`. A log that precedes it may lack commits, although no reachable node knows of them.
-    WithKnownTerm(u64, Box<ControlRequest>),
     /// Changes the checkpoint mode of a quantity in every region. Returns `Quantity`.
     SetCheckpointMode {
         /// The quantity's name.
@@ -206,9 +189,7 @@ impl ControlRequest {
     /// Returns how long a caller should wait for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
-            Self::Conditional(_, request)
-            | Self::WithChecksum(_, request)
-            | Self::WithKnownTerm(_, request) => request.get_timeout(),
+            Self::Conditional(_, request) | Self::WithChecksum(_, request) => request.get_timeout(),
             Self::Audit { .. }
             | Self::BeginWorld(_)
             | Self::BeginRestore(..)
@@ -216,8 +197,7 @@ impl ControlRequest {
             | Self::ChangeTopology { .. }
             | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
-            | Self::ReleaseGroup { .. }
-            | Self::RecoverGroup { .. } => Duration::from_secs(15),
+            | Self::ReleaseGroup { .. } => Duration::from_secs(15),
             _ => Duration::from_secs(5),
         }
     }
@@ -260,7 +240,7 @@ pub enum ControlResponse {
         /// Whether the region runs on exactly these nodes.
         is_complete: bool,
     },
-    /// What a recovery keeps and risks.
+    /// What a release has found.
     Recovery(RecoveryReport),
     /// A registered quantity.
     Quantity {
@@ -305,21 +285,21 @@ pub struct RestartCheck {
     pub pauses: Vec<String>,
 }
 
-/// What the recovery of a group keeps and risks.
+/// What the release of a group has found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryReport {
-    /// The node whose replica becomes the group's state.
+    /// The surviving voter with the longest log.
     pub survivor: NodeId,
+    /// The last entry of that log.
+    pub revision: LogId,
     /// The last log entry of each reachable replica.
     pub replicas: Vec<(NodeId, LogId)>,
-    /// Nodes that may hold later entries, which the recovery discards.
+    /// The nodes whose voters are lost.
     pub unreachable_nodes: Vec<NodeId>,
-    /// What may be lost, for the operator.
+    /// The condition on which no commit is lost, for the operator.
     pub risks: Vec<String>,
-    /// Whether the group was restarted; false for a dry run.
+    /// Whether the group was released; false for a dry run.
     pub is_applied: bool,
-    /// The term of the kept log's last entry after the recovery; 0 for a dry run.
-    pub term: u64,
 }
 
 /// The state of a world's latest salvage. A node keeps the greatest value that it has heard of.

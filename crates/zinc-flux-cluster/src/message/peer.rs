@@ -1,12 +1,12 @@
 //! Control messages between nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, RetainedLogStatus};
+use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
@@ -52,34 +52,8 @@ pub(crate) enum PeerRequest {
         /// The node with the longest log, which the rejoin must read.
         newest_node: NodeId,
     },
-    /// Restarts `group` from the local replica alone and grows it to `nodes`. Returns `Probe`.
-    RestartGroup {
-        group: GroupId,
-        boot_id: u64,
-        last_log_id: LogId,
-        nodes: ReplicaNodes,
-        /// If set, the request is refused unless these voters are too few to have committed anything.
-        lost_minority: Option<Vec<NodeId>>,
-    },
-    /// Like a lossy `RestartGroup`, from the local retained log and above `min_term`. Returns `Probe`.
-    RestartFromRetainedLog {
-        group: GroupId,
-        boot_id: u64,
-        last_log_id: LogId,
-        min_term: u64,
-        nodes: ReplicaNodes,
-    },
     /// Returns `DiskSynced` once a sync that began after the request has finished.
     SyncDisk,
-    /// Records that another replica is about to restart `group`. Returns `DiskSynced`.
-    RecordRecovery { group: GroupId, boot_ids: Vec<u64> },
-    /// Ends the local voter, because a longer log is about to restart `group`. Returns `DiskSynced`.
-    StrandVoter {
-        group: GroupId,
-        boot_id: u64,
-        last_log_id: LogId,
-        lost_nodes: Vec<NodeId>,
-    },
     /// Tells a node with a replica of one of the sender's groups that the sender is shutting down.
     AnnounceShutdown,
 }
@@ -122,14 +96,12 @@ pub struct NodeReport {
     pub(crate) replica_count: u32,
     /// In ascending order, the groups whose replica on this node is missing or cannot vote.
     pub(crate) lagging_groups: Vec<GroupId>,
+    /// In ascending order of their groups, the replicas that cannot vote or know no leader.
+    pub(crate) leaderless_replicas: Vec<(GroupId, ReplicaSummary)>,
     /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
     pub(crate) unhealthy_groups: Vec<GroupId>,
-    /// The members whose registration a lossy recovery of the directory has discarded.
-    pub(crate) discarded_members: BTreeMap<NodeId, NodeDescriptor>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,
-    /// Whether the node has started without a view, and awaits [`Directive::ClearEmptyDisk`].
-    pub(crate) has_empty_disk: bool,
     /// Whether the process awaits [`Directive::ConfirmDepartures`].
     pub(crate) needs_departures: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.
@@ -178,8 +150,6 @@ pub enum Directive {
     CreateShard(ShardPlan),
     /// For a node that the group's placement no longer names, and that it may not have replaced yet.
     AwaitReplacement(GroupId),
-    /// For a node that reports `has_empty_disk`, once no group can need what it may have lost.
-    ClearEmptyDisk,
     /// For a node that reports `needs_departures`: the response has every `AwaitReplacement` for it.
     ConfirmDepartures,
     /// For a node without a region's replica, the middle values of the clocks that the directory reads.
@@ -205,9 +175,6 @@ pub struct ReplicaProbe {
     pub(crate) has_left_group: bool,
     /// The highest term of a configuration that the node holds, even without a `replica`.
     pub(crate) membership_term: Option<u64>,
-    pub(crate) retained_log: Option<RetainedLogStatus>,
-    /// See [`NodeReport::has_empty_disk`].
-    pub(crate) has_empty_disk: bool,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 
@@ -224,7 +191,7 @@ pub(crate) struct ReplicaSummary {
     pub id: ReplicaId,
     pub demotion: Option<Demotion>,
     pub quorums: Quorums,
-    /// Whether the replica restarted as the only voter of a recovery.
+    /// Whether a recovery of format 3 has left the replica as the only voter.
     pub is_stranded: bool,
     /// Whether the replica restarted as the only voter of a new group.
     pub awaits_creation: bool,

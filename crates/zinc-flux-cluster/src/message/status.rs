@@ -121,6 +121,17 @@ pub enum GroupState {
     Unknown,
 }
 
+/// What ends the outage of a group, in increasing order of cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Remedy {
+    /// Waiting, or starting nodes. An empty disk can replace a lost one.
+    Wait,
+    /// [`ReleaseGroup`](super::ControlRequest::ReleaseGroup).
+    Recover,
+    /// A salvage of the world.
+    Salvage,
+}
+
 /// The state of one replica group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupOverview {
@@ -139,6 +150,8 @@ pub struct GroupOverview {
     /// Why `state` is not `Serving`, and the command that releases the group. For a serving group,
     /// what else it waits for.
     pub blocked_cause: Option<String>,
+    /// What the group needs if it has no quorum, and its silent nodes do not return.
+    pub remedy: Option<Remedy>,
 }
 
 /// The state of one shard of the account registry.

@@ -653,11 +653,6 @@ impl LocalRegions for RegionHost {
         })
     }
 
-    fn build_recovery_record(&self, region: RegionId) -> Option<Bytes> {
-        let state = self.replicas.get(region)?.get_current_state()?;
-        Some(state.build_recovery_record())
-    }
-
     fn get_epoch(&self, region: RegionId) -> u64 {
         self.get_state(region).map_or(0, RegionState::get_epoch)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_cluster::control::{ControlRequest, MemberState};
 use zinc_flux_cluster::{
-    DuplicateAccount, GroupId, NodeId, RegionRequest, RegionResponse, Request, Response, ShardId,
+    DuplicateAccount, NodeId, RegionRequest, RegionResponse, Request, Response, ShardId,
 };
 use zinc_flux_ledger::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandOutcome, CommandReply, Location,
@@ -162,37 +162,17 @@ impl TestCluster {
     }
 
     /// Cuts `survivor` off from its two partners while `write` runs, then destroys their disks and
-    /// restarts `groups` from it.
-    pub fn lose_commits(
-        &mut self,
-        survivor: usize,
-        groups: &[GroupId],
-        write: impl FnOnce(&mut Self),
-    ) {
+    /// continues with the salvaged world.
+    pub fn lose_commits(&mut self, survivor: usize, write: impl FnOnce(&mut Self)) {
         self.terminate_process(survivor as u32);
         self.run_for(SECOND);
         write(self);
         let lost_nodes = (0..9).filter(|&node| node / 3 == survivor / 3 && node != survivor);
-        let stopped_nodes: Vec<_> = lost_nodes.map(|node| NodeId(node as u32)).collect();
-        stopped_nodes.iter().for_each(|node| self.wipe_node(node.0));
+        lost_nodes.for_each(|node| self.wipe_node(node as u32));
         self.start_node(survivor as u32);
         self.run_for(SECOND);
-        for &group in groups {
-            let request = ControlRequest::RecoverGroup {
-                group,
-                is_dry_run: false,
-                requires_quorum: false,
-                stopped_nodes: stopped_nodes.clone(),
-                known_nodes: Vec::new(),
-            };
-            self.execute_control(survivor as u32, request).unwrap();
-        }
+        *self = Self::restore_salvage(&self.salvage_world(true).unwrap());
     }
-}
-
-pub fn list_groups(regions: [u32; 3], shard: Option<u32>) -> Vec<GroupId> {
-    let shard = shard.and_then(|shard| ShardId(shard).find_group());
-    regions.map(GroupId).into_iter().chain(shard).collect()
 }
 
 #[test]
@@ -563,7 +543,7 @@ fn a_rebuild_revokes_unused_claims() {
 fn a_shard_that_loses_commits_reads_the_regions_again() {
     let mut cluster = start_cluster();
     let account = find_shard_account(1);
-    cluster.lose_commits(5, &list_groups([3, 4, 5], Some(1)), |cluster| {
+    cluster.lose_commits(5, |cluster| {
         assert_eq!(cluster.pay_account(REGION_0, account), Ok(None));
     });
     cluster.wait_until(20, |cluster| {
@@ -581,8 +561,7 @@ fn a_region_that_loses_commits_leaves_no_second_grant_and_no_unusable_id() {
     let [departed, arrived] =
         std::array::from_fn(|index| list_shard_accounts(1).nth(index).unwrap());
     assert_eq!(cluster.pay_account(RegionId(3), arrived), Ok(None));
-    let groups = list_groups([0, 1, 2], Some(0));
-    cluster.lose_commits(0, &groups, |cluster| {
+    cluster.lose_commits(0, |cluster| {
         cluster.carry_account(arrived, 3, 2);
         cluster.wait_until(10, |cluster| cluster.count_departures(3) == 0);
         assert_eq!(cluster.pay_account(RegionId(2), departed), Ok(None));

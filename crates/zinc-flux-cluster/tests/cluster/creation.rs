@@ -11,7 +11,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots, start_world};
 use crate::player::{REGION_0, mine_ore};
-use crate::recovery::operator::{read_balance, swap_nodes};
+use crate::release::operator::{read_balance, swap_nodes};
 
 #[test]
 fn creates_a_balanced_world() {
@@ -392,9 +392,9 @@ fn status_advises_init_only_if_no_seed_can_hold_a_world() {
 
     cluster.start_node(2);
     cluster.wait_until(30, |cluster| {
-        let cause = get_cause(cluster).unwrap();
+        let cause = get_cause(cluster).unwrap_or_default();
         assert!(!cause.contains("`zinc-flux init`"), "{cause}");
-        cause.contains("`zinc-flux region recover")
+        cause.is_empty()
     });
 }
 

@@ -209,7 +209,7 @@ fn regions_fail_over_and_restart_while_the_directory_is_stopped() {
             .blocked_cause
             .as_ref()
             .unwrap()
-            .contains("region recover directory")
+            .contains("unless nodes [0, 3, 6] return, run `zinc-flux salvage")
     );
     for region in &status.regions {
         assert_eq!(region.group.blocked_cause, None);

@@ -11,7 +11,7 @@ use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
-use crate::recovery::operator::{REGION_GROUP, recover_all, stop_in_turn};
+use crate::release::operator::{REGION_GROUP, stop_in_turn};
 
 fn list_groups(cluster: &mut TestCluster, node: u32) -> Vec<GroupOverview> {
     let status = cluster.get_status(node);
@@ -319,10 +319,9 @@ fn a_voter_that_its_leader_cannot_reach_is_unhealthy() {
 }
 
 #[test]
-fn the_only_voter_of_a_recovery_is_not_ready() {
+fn the_only_running_voter_is_not_ready() {
     let mut cluster = start_world(3, 1);
     stop_in_turn(&mut cluster, &[2, 1]);
-    recover_all(&mut cluster, 0, false).unwrap();
     for _ in 0..50 {
         assert!(!is_ready(&mut cluster, 0));
         cluster.run_for(Duration::from_millis(100));

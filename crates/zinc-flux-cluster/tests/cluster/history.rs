@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::control::ControlRequest;
-use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, RegionResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse};
 use zinc_flux_ledger::{Command, CommandOutcome, FeedPage, Operation, OperationOutput};
 use zinc_flux_storage::SimulatedFileSystem;
 
@@ -104,7 +103,7 @@ fn repeated_restores_of_one_backup_reuse_no_number() {
 }
 
 #[test]
-fn a_lossy_recovery_reuses_no_number_and_a_failover_skips_none() {
+fn a_lossy_salvage_reuses_no_number_and_a_failover_skips_none() {
     let mut cluster = start_world(5, 1);
     cluster.run_for(Duration::from_secs(2));
     let retained = write_entries(&mut cluster, 1).remove(0);
@@ -114,15 +113,8 @@ fn a_lossy_recovery_reuses_no_number_and_a_failover_skips_none() {
     cluster.wipe_node(0);
     cluster.wipe_node(1);
     cluster.nodes[2].partition_index = 0;
-    let request = ControlRequest::RecoverGroup {
-        group: GroupId(0),
-        is_dry_run: false,
-        requires_quorum: false,
-        stopped_nodes: vec![NodeId(0), NodeId(1)],
-        known_nodes: Vec::new(),
-    };
-    cluster.execute_control(4, request).unwrap();
-    cluster.wait_for_ticks(5);
+    let world = cluster.salvage_world(true).unwrap();
+    let mut cluster = TestCluster::restore_salvage(&world);
     check_numbers(&mut cluster, &retained, &discarded);
 
     let previous = write_entries(&mut cluster, 1).remove(0);

@@ -22,7 +22,6 @@ mod outdated_views;
 mod physics_failures;
 mod player;
 mod reads;
-mod recovery;
 mod redelivery;
 mod registry;
 mod relays;

@@ -1,58 +1,53 @@
 //! Groups whose voters wait to rejoin through a lost disk.
 
+pub mod operator;
+mod random_schedules;
+mod schedules;
+
 use std::time::Duration;
 
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse, RecoveryReport};
-use zinc_flux_cluster::{
-    CoreConfig, GroupId, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response,
-    ShardId,
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, Remedy};
+use zinc_flux_cluster::{CoreConfig, GroupId, NodeId};
+
+use self::operator::{
+    REGION_GROUP, RELEASE_TIMEOUT, read_balance, release_all, release_group, roll_back_node,
+    start_funded_world,
 };
-use zinc_flux_ledger::AccountLookup;
-use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
-
-use crate::harness::{ORE, TestCluster};
-use crate::operator::{start_configured_world, start_world};
-use crate::player::{PLAYER, REGION_0, expect_variant, mine_ore};
-
-const REGION_GROUP: GroupId = GroupId(0);
-/// It exceeds the time until an automatic release.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Starts a world of one region, in which the player's balance is 1. Each group is on nodes 0 to 2.
-fn start_funded_world(node_count: u32) -> TestCluster {
-    let mut cluster = start_world(node_count, 1);
-    cluster.execute_operation(REGION_0, mine_ore(1));
-    cluster
-}
+use crate::harness::TestCluster;
+use crate::operator::start_configured_world;
+use crate::player::{REGION_0, mine_ore};
 
 impl TestCluster {
-    pub fn release_group(
-        &mut self,
-        node: u32,
-        group: GroupId,
-    ) -> Result<RecoveryReport, RequestError> {
-        let is_dry_run = false;
-        let response =
-            self.execute_control(node, ControlRequest::ReleaseGroup { group, is_dry_run });
-        Ok(expect_variant!(response?, ControlResponse::Recovery))
-    }
-
     #[track_caller]
     fn assert_release_is_refused(&mut self, node: u32, expected_text: &str) {
-        let message = (self.release_group(node, REGION_GROUP).unwrap_err()).to_string();
+        let message = (release_group(self, node, REGION_GROUP).unwrap_err()).to_string();
         assert!(message.contains(expected_text), "{message}");
         assert_eq!(self.find_leader(REGION_0), None);
+    }
+
+    /// Asserts that the region's status on `node` names only `expected_remedy`.
+    #[track_caller]
+    fn assert_remedy(&mut self, node: u32, expected_remedy: Remedy, expected_text: &str) {
+        let group = self.get_status(node).regions[0].group.clone();
+        let cause = group.blocked_cause.unwrap();
+        assert_eq!(group.remedy, Some(expected_remedy), "{cause}");
+        assert!(cause.contains(expected_text), "{cause}");
+        for (remedy, command) in [
+            (Remedy::Recover, "region recover"),
+            (Remedy::Salvage, "salvage"),
+        ] {
+            assert_eq!(
+                cause.contains(command),
+                remedy == expected_remedy,
+                "{cause}"
+            );
+        }
     }
 
     /// Kills `stopped_nodes` at once, and then starts `started_nodes`.
     fn swap_nodes(&mut self, stopped_nodes: &[u32], started_nodes: &[u32]) {
         (stopped_nodes.iter()).for_each(|&node| self.kill_process(node));
         (started_nodes.iter()).for_each(|&node| self.start_node(node));
-    }
-
-    fn roll_back_node(&mut self, node: u32, image: DiskImage) {
-        self.kill_process(node);
-        self.nodes[node as usize].disk = SimulatedFileSystem::from_image(image);
     }
 
     fn demote_node(&mut self, node: u32) {
@@ -77,14 +72,7 @@ impl TestCluster {
             cluster.find_leader(REGION_0).is_some()
         });
         let node = self.find_leader(REGION_0).unwrap();
-        let request = Request::Region(REGION_0, RegionRequest::ReadAccount(PLAYER));
-        let response = expect_variant!(
-            self.execute_request(node, request).unwrap(),
-            Response::Region
-        );
-        let lookup = expect_variant!(response, RegionResponse::Account);
-        let account = expect_variant!(lookup, AccountLookup::Present);
-        assert_eq!(account.balances[&ORE], expected_balance);
+        assert_eq!(read_balance(self, node), Some(expected_balance));
     }
 }
 
@@ -109,6 +97,11 @@ fn restarted_survivor_of_two_voters_restores_the_other_once_its_node_runs() {
     cluster.swap_nodes(&[0], &[0, 2]);
     cluster.run_for(RELEASE_TIMEOUT);
     cluster.assert_release_is_refused(0, "without node 1; start it, with an empty data directory");
+    cluster.assert_remedy(
+        0,
+        Remedy::Wait,
+        "start nodes [1], with an empty data directory",
+    );
     cluster.start_node(1);
     cluster.assert_region_resumes(2);
     cluster.wait_for_full_replication(0, 10);
@@ -138,8 +131,13 @@ fn only_an_operator_declares_a_silent_voter_lost() {
     let mut cluster = start_funded_world(3);
     cluster.swap_nodes(&[0, 1, 2], &[0, 1]);
     cluster.run_for(RELEASE_TIMEOUT);
+    cluster.assert_remedy(
+        0,
+        Remedy::Recover,
+        "nodes [2] are unreachable and nodes [0, 1] wait to rejoin",
+    );
     cluster.assert_release_is_refused(0, "before the directory serves");
-    cluster.release_group(0, GroupId::DIRECTORY).unwrap();
+    release_group(&mut cluster, 0, GroupId::DIRECTORY).unwrap();
     let get_log = |cluster: &mut TestCluster| {
         let status = (cluster.get_core(1).get_replication()).get_group_status(REGION_GROUP);
         status.map(|status| (status.route, status.last_log_id))
@@ -149,12 +147,11 @@ fn only_an_operator_declares_a_silent_voter_lost() {
     (cluster.execute_control(1, ControlRequest::ReleaseGroup { group, is_dry_run })).unwrap();
     cluster.run_for(RELEASE_TIMEOUT);
     assert_eq!(get_log(&mut cluster), expected_log);
-    let report = cluster.release_group(1, REGION_GROUP).unwrap();
+    let report = release_group(&mut cluster, 1, REGION_GROUP).unwrap();
     assert_eq!(report.unreachable_nodes, [NodeId(2)]);
     assert_eq!(get_log(&mut cluster), expected_log);
     cluster.assert_region_resumes(1);
-    let message = cluster
-        .release_group(0, REGION_GROUP)
+    let message = release_group(&mut cluster, 0, REGION_GROUP)
         .unwrap_err()
         .to_string();
     assert!(message.contains("needs no recovery"), "{message}");
@@ -172,7 +169,7 @@ fn old_disk_and_a_stale_voter_are_not_released_while_later_voters_are_silent() {
         cluster.move_funded_region([4, 6, 7]);
         cluster.execute_operation(REGION_0, mine_ore(1));
         cluster.wipe_node(3);
-        cluster.roll_back_node(4, old_disk);
+        roll_back_node(&mut cluster, 4, old_disk);
         cluster.swap_nodes(&[6, 7], &[3, 4, 5]);
         cluster.run_for(Duration::from_secs(1));
         if moves_back {
@@ -181,6 +178,7 @@ fn old_disk_and_a_stale_voter_are_not_released_while_later_voters_are_silent() {
         }
         cluster.run_for(2 * RELEASE_TIMEOUT);
         cluster.assert_release_is_refused(4, "may have moved to nodes [6, 7]");
+        cluster.assert_remedy(0, Remedy::Wait, "start nodes [6, 7]");
         cluster.swap_nodes(&[], &[6, 7]);
         cluster.assert_region_resumes(2);
     }
@@ -201,7 +199,7 @@ fn directory_is_not_released_while_another_member_is_silent() {
     cluster.wipe_node(2);
     cluster.swap_nodes(&[0, 1, 3], &[0, 1, 2]);
     cluster.run_for(2 * RELEASE_TIMEOUT);
-    let error = cluster.release_group(0, GroupId::DIRECTORY).unwrap_err();
+    let error = release_group(&mut cluster, 0, GroupId::DIRECTORY).unwrap_err();
     assert!(error.to_string().contains("moved to nodes [3]"), "{error}");
     cluster.start_node(3);
     cluster.run_for(RELEASE_TIMEOUT);
@@ -217,10 +215,8 @@ fn operator_releases_every_group_from_a_lost_rack() {
     cluster.move_funded_region([3, 4, 5]);
     cluster.swap_nodes(&[0, 1, 2, 3, 4, 5], &[0, 1, 3, 4]);
     cluster.run_for(RELEASE_TIMEOUT);
-    let shards = [0, 1].map(|shard| ShardId(shard).find_group().unwrap());
-    for group in [GroupId::DIRECTORY, REGION_GROUP, shards[0], shards[1]] {
-        cluster.release_group(3, group).unwrap();
-    }
+    cluster.assert_remedy(3, Remedy::Recover, "unless nodes [5] return");
+    release_all(&mut cluster, 3).unwrap();
     cluster.assert_region_resumes(1);
     cluster.assert_balanced(0);
 }
@@ -240,10 +236,11 @@ fn survivor_that_lacks_a_commit_of_the_demoted_replica_is_not_released() {
     cluster.start_node(2);
     cluster.wait_for(|cluster| (get_applied_index(cluster, 2) >= applied_index).then_some(()));
     cluster.wipe_node(1);
-    cluster.roll_back_node(0, old_disk);
+    roll_back_node(&mut cluster, 0, old_disk);
     cluster.swap_nodes(&[], &[0, 1]);
     cluster.run_for(2 * RELEASE_TIMEOUT);
     cluster.assert_release_is_refused(0, "disk is old or corrupt");
+    cluster.assert_remedy(0, Remedy::Salvage, "disk is old or corrupt");
 }
 
 #[test]
@@ -257,7 +254,7 @@ fn survivor_with_a_corrupt_log_is_not_released() {
     // The first bit flip that leaves the replica, and truncates its log.
     (0..1000)
         .find(|&seed| {
-            cluster.roll_back_node(4, intact_image.clone());
+            roll_back_node(&mut cluster, 4, intact_image.clone());
             (cluster.nodes[4].disk).flip_bits(1, &mut fastrand::Rng::with_seed(seed));
             cluster.start_node(4);
             let status = (cluster.get_core(4).get_replication()).get_group_status(REGION_GROUP);
@@ -267,4 +264,21 @@ fn survivor_with_a_corrupt_log_is_not_released() {
     cluster.start_node(3);
     cluster.run_for(2 * RELEASE_TIMEOUT);
     cluster.assert_release_is_refused(0, "disk is old or corrupt");
+    cluster.assert_remedy(0, Remedy::Salvage, "disk is old or corrupt");
+}
+
+#[test]
+fn minority_is_not_released_from_replicas_that_may_serve_behind_a_partition() {
+    let mut cluster = start_funded_world(5);
+    (0..2).for_each(|node| cluster.nodes[node].partition_index = 1);
+    cluster.run_for(RELEASE_TIMEOUT);
+    cluster.assert_remedy(2, Remedy::Salvage, "unless nodes [0, 1] return");
+    for group in [REGION_GROUP, GroupId::DIRECTORY] {
+        let message = release_group(&mut cluster, 2, group)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains("are a minority"), "{message}");
+    }
+    (0..2).for_each(|node| cluster.nodes[node].partition_index = 0);
+    cluster.assert_balanced(2);
 }

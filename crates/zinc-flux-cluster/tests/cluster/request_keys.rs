@@ -13,6 +13,7 @@ use zinc_flux_ledger::{CommandKey, RegionId, TickRate};
 
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, REGION_1, expect_variant};
+use crate::release::operator::swap_nodes;
 
 fn create_key(cluster: &TestCluster) -> CommandKey {
     CommandKey::new(cluster.get_now().unix.as_millis() as u64, 1)
@@ -222,22 +223,13 @@ fn find_revision(response: Response) -> Option<LogId> {
 #[test]
 fn conditional_recovery_does_not_apply_to_a_later_outage() {
     let mut cluster = TestCluster::with_world(3, 1, 20.0);
-    let recovery = Request::Control(ControlRequest::RecoverGroup {
-        group: GroupId(0),
-        is_dry_run: false,
-        requires_quorum: false,
-        stopped_nodes: vec![NodeId(1), NodeId(2)],
-        known_nodes: Vec::new(),
-    });
-    [1, 2]
-        .into_iter()
-        .for_each(|node| cluster.kill_process(node));
-    cluster.run_for(Duration::from_secs(2));
+    let (group, is_dry_run) = (GroupId::DIRECTORY, false);
+    let recovery = Request::Control(ControlRequest::ReleaseGroup { group, is_dry_run });
+    swap_nodes(&mut cluster, &[1, 2], &[1]);
     let abandoned_request = bind_to_revision(&mut cluster, recovery);
-    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.start_node(2);
     cluster.wait_for_full_replication(0, 30);
-    cluster.nodes[0].partition_index = 1;
-    cluster.run_for(Duration::from_secs(2));
+    swap_nodes(&mut cluster, &[1, 2], &[1]);
     assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
 }
 

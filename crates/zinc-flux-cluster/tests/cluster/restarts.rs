@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupState, RestartCheck};
 use zinc_flux_cluster::{GroupId, NodeId, ShardId};
-use zinc_flux_replication::LogId;
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
+use crate::release::operator::release_group;
 
 fn check_restart(cluster: &mut TestCluster, node: u32) -> RestartCheck {
     match cluster.execute_control(0, ControlRequest::CheckRestart(NodeId(node))) {
@@ -32,16 +32,6 @@ fn has_all_leaders(cluster: &mut TestCluster) -> bool {
     list_groups().into_iter().all(|group| {
         (nodes.iter()).any(|&node| cluster.get_core(node).get_replication().is_leader(group))
     })
-}
-
-fn build_lossless_recovery(group: GroupId, stopped_nodes: &[u32]) -> ControlRequest {
-    ControlRequest::RecoverGroup {
-        group,
-        is_dry_run: false,
-        requires_quorum: true,
-        stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
-        known_nodes: Vec::new(),
-    }
 }
 
 #[test]
@@ -133,7 +123,7 @@ fn a_restart_is_unsafe_in_every_step_of_a_partners_promotion() {
 }
 
 #[test]
-fn the_survivor_of_two_voters_recovers_without_a_loss() {
+fn the_survivor_of_two_voters_restores_an_empty_node_without_a_loss() {
     let mut cluster = start_world(3, 2);
     cluster.kill_process(2);
     cluster.run_for(Duration::from_secs(2));
@@ -144,15 +134,12 @@ fn the_survivor_of_two_voters_recovers_without_a_loss() {
     assert_eq!(group.state, GroupState::Blocked);
     assert!(group.blocked_cause.unwrap().contains("node 2 is demoted"));
     for group in list_groups() {
-        let refusal = cluster.expect_refusal(0, build_lossless_recovery(group, &[]));
-        assert!(refusal.to_string().contains("nodes [1] are silent"));
-        (cluster.execute_control(0, build_lossless_recovery(group, &[1]))).unwrap();
+        let refusal = release_group(&mut cluster, 0, group).unwrap_err();
+        assert!(refusal.to_string().contains("without node 1; start it"));
     }
-    cluster.assert_balanced(0);
-    let route = cluster.get_core(0).get_replication().get_route(GroupId(0));
-    assert_eq!(LogId::count_lossy_recoveries(route.unwrap().term), 0);
     cluster.start_node(1);
     cluster.wait_for_full_replication(0, 20);
+    cluster.assert_balanced(0);
 }
 
 #[test]
@@ -166,6 +153,19 @@ fn a_lone_old_disk_from_a_demotion_is_no_lossless_survivor() {
     (0..3).for_each(|node| cluster.kill_node(node));
     cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
     cluster.start_node(0);
-    let refusal = cluster.expect_refusal(0, build_lossless_recovery(GroupId(0), &[1, 2]));
-    assert!(refusal.to_string().contains("--accept-data-loss"));
+    release_group(&mut cluster, 0, GroupId(0)).unwrap_err();
+    cluster.wipe_node(1);
+    cluster.start_node(1);
+    cluster.run_for(Duration::from_secs(20));
+    let refusal = release_group(&mut cluster, 0, GroupId::DIRECTORY).unwrap_err();
+    assert!(
+        refusal.to_string().contains("moved to nodes [2]"),
+        "{refusal}"
+    );
+    assert!((0..2).all(|node| {
+        !cluster
+            .get_core(node)
+            .get_replication()
+            .is_leader(GroupId(0))
+    }));
 }

@@ -232,6 +232,25 @@ impl Consensus {
     }
 
     pub fn propose_membership(&mut self, mut membership: Membership) {
+        let (current, raft) = (&self.membership, &self.raft);
+        assert!(
+            raft.state == StateRole::Leader
+                && raft.apply_to_current_term()
+                && !raft.has_pending_conf(),
+            "group {}: {membership:?} is proposed before a commit in term {} or beside a pending change",
+            self.group,
+            raft.term
+        );
+        // Only the entry that enters a joint configuration changes the voters.
+        let kept_voters = match membership.is_joint() && !current.is_joint() {
+            true => &membership.outgoing_voters,
+            false => &membership.voters,
+        };
+        assert!(
+            *kept_voters == current.voters,
+            "group {}: {membership:?} skips a joint configuration after {current:?}",
+            self.group
+        );
         membership.id = LogId {
             term: self.raft.term,
             index: self.raft.raft_log.last_index() + 1,

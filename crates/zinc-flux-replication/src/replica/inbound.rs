@@ -132,6 +132,12 @@ impl Replica {
         message: Message,
     ) -> Result<(), MessageError> {
         let consensus = &mut self.consensus;
+        assert!(
+            !self.rejoin.is_probing(),
+            "group {}: {:?} reaches a replica that has not read the other voters",
+            consensus.group,
+            message.msg_type
+        );
         // A candidate counts no vote before its own term, vote and log are durable.
         let is_early_vote = message.msg_type == MessageType::MsgRequestVoteResponse
             && consensus.raft.state == StateRole::Candidate
@@ -238,18 +244,8 @@ impl Replica {
         self.is_initialized().then(|| self.consensus.build_report())
     }
 
-    pub fn is_probing(&self) -> bool {
-        self.rejoin.is_probing()
-    }
-
-    pub fn handle_probe_reply(
-        &mut self,
-        node: NodeId,
-        round: u64,
-        reports: Vec<ReplicaReport>,
-        is_probing: bool,
-    ) {
-        self.rejoin.record_reports(node, round, reports, is_probing);
+    pub fn handle_probe_reply(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
+        self.rejoin.record_reports(node, round, reports);
     }
 
     pub fn handle_replica_created(

@@ -15,7 +15,6 @@ mod leader;
 mod operations;
 mod rejoin;
 mod reporter;
-mod single_voter;
 mod snapshot;
 mod startup;
 mod writer;
@@ -47,8 +46,6 @@ pub(crate) struct Replica {
     election_timer: ElectionTimer,
     /// Present exactly while `raft` leads.
     leadership: Option<Leadership>,
-    /// The nodes to which this process grows the group after a recovery from this replica.
-    recovery_nodes: Box<[NodeId]>,
     handover: Option<Box<Handover>>,
     snapshotter: Snapshotter,
     chunk_receiver: ChunkReceiver,
@@ -73,7 +70,6 @@ impl Replica {
             rejoin: state.rejoin,
             election_timer: ElectionTimer::default(),
             leadership: None,
-            recovery_nodes: Box::default(),
             handover: None,
             snapshotter: Snapshotter::default(),
             chunk_receiver: ChunkReceiver::default(),
@@ -157,10 +153,11 @@ impl Replica {
         raft.read_states.clear();
         self.election_timer = ElectionTimer::default();
         if term.is_some() {
-            let leadership = self.leadership.insert(Leadership::new(&self.consensus));
-            if self.consensus.membership.has_unplanned_growth() {
-                (leadership.reconfiguration).set_target_nodes(&self.recovery_nodes);
-            }
+            assert!(
+                !self.rejoin.is_probing(),
+                "group {group}: a replica leads term {term:?} before it has read the other voters"
+            );
+            self.leadership = Some(Leadership::new(&self.consensus));
             context.counters.election_count += 1;
             context.counters.failover_count +=
                 u64::from(self.handover.as_deref().is_none_or(Handover::is_failover));

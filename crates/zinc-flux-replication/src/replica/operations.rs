@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::Replica;
 use super::handover::Handover;
 use super::leader::Leadership;
-use super::rejoin::Rejoin;
-use super::snapshot::retain_log;
-use super::{InitialState, Replica};
 use crate::context::Context;
 use crate::disk::GroupMetadata;
 use crate::lazy::CommitCheck;
@@ -312,55 +310,14 @@ impl Replica {
             .exclude_lost_nodes(&self.consensus, nodes, newest_node)
     }
 
-    pub fn get_quorums(&self) -> Quorums {
+    fn get_quorums(&self) -> Quorums {
         Quorums::new(
             self.get_membership(),
             &self.consensus.find_latest_membership(),
         )
     }
 
-    /// Whether the term shows a recovery after the last entry.
-    pub fn has_recovery_term(&self) -> bool {
-        (self.consensus.get_last_log_id()).precedes_recovery(self.consensus.raft.term)
-    }
-
-    pub fn enter_recovery_term(&mut self, context: &mut Context) {
-        if !self.has_recovery_term() {
-            let term = self.consensus.raft.term + LogId::RESUMED_TERM_INCREMENT;
-            self.consensus.raft.become_follower(term, raft::INVALID_ID);
-            self.update_leadership(context);
-            self.writer.write_changes(context, &mut self.consensus);
-        }
-    }
-
-    /// Makes the only voter of a recovery wait as it does after a restart.
-    pub fn restart_rejoin(&mut self) {
-        self.rejoin = Rejoin::start();
-    }
-
-    /// Commits the whole local log and continues as the only voter, which grows to `nodes`.
-    pub fn force_single_voter(
-        &mut self,
-        context: &mut Context,
-        term_increment: u64,
-        nodes: &[NodeId],
-        first_entry: Option<Bytes>,
-    ) {
-        self.step_down(context);
-        self.writer.write_changes(context, &mut self.consensus);
-        let state = InitialState::force_single_voter(
-            context,
-            &mut self.consensus,
-            term_increment,
-            first_entry,
-        );
-        self.recovery_nodes = nodes.into();
-        (self.consensus, self.writer, self.rejoin) = (state.consensus, state.writer, state.rejoin);
-        (self.election_timer, self.handover) = Default::default();
-    }
-
-    /// Ends the replica, because the committed `membership` excludes it. Its log is deleted, or
-    /// [retained](crate::retained_log) if `membership` is that of a recovery which has not grown.
+    /// Ends the replica, because the committed `membership` excludes it, and deletes its log.
     pub fn remove(mut self, context: &mut Context, membership: &Membership) {
         self.step_down(context);
         self.writer.write_changes(context, &mut self.consensus);
@@ -379,11 +336,7 @@ impl Replica {
             tombstone: Some(tombstone),
         };
         context.disk.write_metadata(group, &metadata);
-        if membership.has_unplanned_growth() && !membership.contains(self.get_id()) {
-            retain_log(context, &self.consensus);
-        } else {
-            context.disk.wal.clear_log(group.0);
-        }
+        context.disk.wal.clear_log(group.0);
         context.has_route_changes = true;
         (context.events).push_back(GroupEvent::ReplicaRemoved { group });
     }

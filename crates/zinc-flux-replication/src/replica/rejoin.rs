@@ -9,7 +9,7 @@
 //!
 //! A group's only voter has no other voter to read, and no answer of another node rules out that the
 //! group has continued since its disk was written. It therefore finishes no rejoin as the only voter.
-//! That of a new group awaits another creation, and that of a recovery is stranded.
+//! That of a new group awaits another creation, and one that a recovery of format 3 has left is stranded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,10 +19,6 @@ use crate::context::Context;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::{GroupError, GroupId, LogId, NodeId, Quorums, RejoinStatus, ReplicaId};
-
-/// The time in which other nodes can announce a recovery to voters that have all restarted. Those
-/// must also serve while every other node is down.
-const RECOVERY_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
@@ -46,9 +42,6 @@ struct Probe {
     query_targets: BTreeSet<NodeId>,
     /// Each node's latest reports, and the round that they answer.
     replies: BTreeMap<NodeId, (u64, Vec<ReplicaReport>)>,
-    /// The nodes whose replica was also probing at their latest reply.
-    probing_nodes: BTreeSet<NodeId>,
-    recovery_query_deadline: Option<Duration>,
     retry_at: Duration,
     attempt_count: u32,
 }
@@ -65,8 +58,6 @@ struct RequiredPeers {
     queried_nodes: Vec<NodeId>,
     /// Whether the state of `nodes` suffices.
     is_sufficient: bool,
-    /// Whether one old disk could hide a lossless recovery from all voters.
-    may_hide_recovery: bool,
 }
 
 impl Rejoin {
@@ -138,20 +129,9 @@ impl Rejoin {
         }
     }
 
-    pub fn record_reports(
-        &mut self,
-        node: NodeId,
-        round: u64,
-        reports: Vec<ReplicaReport>,
-        is_probing: bool,
-    ) {
+    pub fn record_reports(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
         if let Some(probe) = self.probe.as_mut().filter(|probe| probe.round == round) {
             probe.replies.insert(node, (round, reports));
-            if is_probing {
-                probe.probing_nodes.insert(node);
-            } else {
-                probe.probing_nodes.remove(&node);
-            }
         }
     }
 
@@ -183,7 +163,7 @@ impl Rejoin {
     fn find_newest_report(&self, consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
         let own_report = consensus.build_report();
         let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
-        // A recovery that has not grown may have been abandoned, so its term orders nothing. It does
+        // A recovery of format 3 that has not grown may have been abandoned, so its term orders nothing. It does
         // prove to the only voter of a new group that the group has grown.
         let own_membership = &own_report.latest_membership;
         let is_foreign = |report: &ReplicaReport| {
@@ -238,11 +218,7 @@ impl Rejoin {
             .filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = (voters.iter().map(|voter| voter.node).chain(other_nodes)).collect();
         let is_sufficient = !voters.is_empty() || !is_only_voter(context, consensus);
-        // A lossless recovery restarts a group in which the loss of one voter leaves no quorum.
-        let may_hide_recovery = self.log_floor.is_none()
-            && (latest.is_joint() || latest.voters.len() == 2)
-            && (voters.iter()).all(|voter| probe.probing_nodes.contains(&voter.node));
-        let queried_nodes = if is_sufficient && !may_hide_recovery {
+        let queried_nodes = if is_sufficient {
             let mut nodes = collect_nodes(&latest.learners);
             nodes.extend(
                 latest
@@ -259,7 +235,6 @@ impl Rejoin {
             nodes,
             queried_nodes,
             is_sufficient,
-            may_hide_recovery,
         }
     }
 
@@ -281,11 +256,7 @@ impl Rejoin {
         let mut voters = Vec::new();
         if let Some(mut probe) = self.probe.take() {
             let required = self.find_required_peers(context, consensus, &probe);
-            if !required.is_sufficient
-                || !probe.list_missing_nodes(&required).is_empty()
-                || (required.may_hide_recovery
-                    && !probe.poll_recovery_query(context, consensus.group))
-            {
+            if !required.is_sufficient || !probe.list_missing_nodes(&required).is_empty() {
                 probe.send_requests(context, consensus.group, &required);
                 self.probe = Some(probe);
             } else if self.finish_probe(context, consensus, &probe, &required) {
@@ -325,6 +296,12 @@ impl Rejoin {
         }
         let reports = (required.voters.iter()).filter_map(|voter| probe.find_report(voter));
         let term = (reports.map(|report| report.term)).fold(consensus.raft.term, u64::max);
+        assert_eq!(
+            consensus.raft.leader_id,
+            raft::INVALID_ID,
+            "group {}: the replica follows a leader before its rejoin",
+            consensus.group
+        );
         consensus.raft.become_follower(term, raft::INVALID_ID);
         consensus.raft.vote = consensus.raft.id;
         context.counters.lagging_rejoin_count += u64::from(log_floor > consensus.get_last_log_id());
@@ -360,15 +337,6 @@ impl Probe {
                     .any(|voter| voter.node == *node && self.find_report(voter).is_none())
         };
         required.nodes.iter().copied().filter(is_missing).collect()
-    }
-
-    /// Starts the wait for announcements of a recovery, and returns whether it has ended.
-    fn poll_recovery_query(&mut self, context: &mut Context, group: GroupId) -> bool {
-        let deadline = *self.recovery_query_deadline.get_or_insert_with(|| {
-            (self.retry_at, self.attempt_count) = (Duration::ZERO, 0);
-            context.set_timer(group, RECOVERY_QUERY_TIMEOUT)
-        });
-        context.now >= deadline
     }
 
     fn send_requests(&mut self, context: &mut Context, group: GroupId, required: &RequiredPeers) {

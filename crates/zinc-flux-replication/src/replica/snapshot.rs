@@ -9,7 +9,6 @@ use super::consensus::Consensus;
 use super::leader::Followers;
 use crate::context::Context;
 use crate::message::{build_snapshot, encode_value, is_membership_entry};
-use crate::retained_log::RetainedLog;
 use crate::{GroupEvent, LogId, SnapshotRequest};
 
 /// A follower stores its snapshot in one record of the write-ahead log.
@@ -134,24 +133,6 @@ fn list_stored_entries(consensus: &Consensus, index: u64) -> Vec<LogEntry> {
         data: entry.data.clone(),
     });
     entries.collect()
-}
-
-/// Copies the written log of a replica that is being removed, because the write-ahead log is read
-/// only at start.
-pub(super) fn retain_log(context: &mut Context, consensus: &Consensus) {
-    let LogId { term, index } = request_applied_state(context, consensus);
-    let log = RetainedLog {
-        snapshot: GroupSnapshot {
-            term,
-            index,
-            header: encode_value(&consensus.membership),
-            data: Bytes::new(),
-        },
-        awaits_snapshot: true,
-        entries: list_stored_entries(consensus, index),
-        commit_index: consensus.raft.raft_log.committed,
-    };
-    context.retained_logs.insert(consensus.group, log);
 }
 
 fn send_snapshot(

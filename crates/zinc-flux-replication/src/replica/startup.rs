@@ -1,4 +1,4 @@
-//! The states in which a replica starts: first of its group, empty, restored, read or forced.
+//! The states in which a replica starts: first of its group, empty, restored or read.
 //!
 //! Invariant: only this node mints its replica IDs, and a replica whose ID is not new rejoins.
 
@@ -7,12 +7,11 @@ use zinc_flux_storage::{GroupSnapshot, LogEntry};
 
 use super::consensus::{Consensus, deliver_entry};
 use super::rejoin::Rejoin;
-use super::single_voter::{build_initial_vote, create_single_voter, restart_as_single_voter};
 use super::writer::{LogWriter, install_snapshot};
 use crate::context::Context;
 use crate::disk::Vote;
 use crate::log::MemoryLog;
-use crate::membership::Membership;
+use crate::membership::{Member, Membership};
 use crate::message::{build_entry, decode_membership, is_membership_entry};
 use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
 
@@ -31,7 +30,7 @@ fn build_empty_consensus(group: GroupId, replica: ReplicaId, base_id: LogId) -> 
         id: base_id,
         ..Membership::default()
     };
-    let vote = build_initial_vote(replica, 0);
+    let vote = Vote::new(replica, 0);
     Consensus::new(group, vote, MemoryLog::default(), membership, 0)
 }
 
@@ -60,7 +59,9 @@ impl InitialState {
             ..INITIAL_LOG_ID
         };
         let replica = context.allocate_replica_id();
-        let (vote, membership) = create_single_voter(context, replica, id, nodes);
+        let node = context.config.node_id;
+        let membership = Membership::with_single_voter(id, Member { replica, node }, nodes);
+        let vote = Vote::new(replica, id.term);
         let log = MemoryLog::new(id, data.len());
         let mut consensus = Consensus::new(group, vote, log, membership, id.index);
         install_snapshot(context, &mut consensus, id, data);
@@ -120,28 +121,5 @@ impl InitialState {
             writer: LogWriter::new(Some(vote), applied_index),
             rejoin: Rejoin::start(),
         })
-    }
-
-    /// Takes and commits the written log of `previous`, as the only voter and under a new replica
-    /// ID. The old ID leaves no tombstone, so the lost replicas cannot rejoin each other.
-    ///
-    /// The configuration plans no other node, because none of them could confirm after a restart
-    /// that no other recovery has happened.
-    pub(super) fn force_single_voter(
-        context: &mut Context,
-        previous: &mut Consensus,
-        term_increment: u64,
-        first_entry: Option<Bytes>,
-    ) -> Self {
-        let (replica, nodes) = (context.allocate_replica_id(), [context.config.node_id]);
-        let consensus = restart_as_single_voter(
-            context,
-            previous,
-            replica,
-            term_increment,
-            &nodes,
-            first_entry,
-        );
-        Self::write_new(context, consensus)
     }
 }

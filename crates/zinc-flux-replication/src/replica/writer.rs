@@ -91,6 +91,13 @@ impl LogWriter {
             candidate: raft.vote,
         });
         if vote != self.written_vote {
+            assert!(
+                self.written_vote
+                    .is_none_or(|written| written.term <= raft.term),
+                "group {group}: term {} is below that of {:?}",
+                raft.term,
+                self.written_vote
+            );
             self.written_vote = vote;
             let tombstone = context.tombstones.get(&group).cloned();
             (context.disk).write_metadata(group, &GroupMetadata { vote, tombstone });
@@ -98,6 +105,13 @@ impl LogWriter {
             self.leader_barrier_batch = self.last_write_batch;
         }
         if raft.raft_log.committed != self.written_commit_index {
+            assert!(
+                (self.written_commit_index..=raft.store().get_last_id().index)
+                    .contains(&raft.raft_log.committed),
+                "group {group}: commit index {} is below written_commit_index {} or beyond the written log",
+                raft.raft_log.committed,
+                self.written_commit_index
+            );
             self.written_commit_index = raft.raft_log.committed;
             (context.disk.wal).set_commit_index(group.0, self.written_commit_index);
         }
@@ -153,6 +167,13 @@ fn write_entries(context: &mut Context, consensus: &mut Consensus) -> bool {
     if log.unstable.entries.is_empty() {
         return false;
     }
+    assert!(
+        log.unstable.offset > log.applied,
+        "group {}: entry {} would replace one up to applied index {}",
+        consensus.group,
+        log.unstable.offset,
+        log.applied
+    );
     // Unlike `stable_entries`, this moves the entries, which saves two atomic operations on each.
     for entry in log.unstable.entries.drain(..) {
         context.disk.write_entry(consensus.group, &entry);
@@ -194,6 +215,5 @@ pub(super) fn install_snapshot(
         data: data.clone(),
     };
     context.disk.write_snapshot(group, snapshot);
-    context.retained_logs.remove(&group);
     (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
 }

@@ -3,7 +3,7 @@
 //! Invariant: a replica is deleted only on a committed configuration that is newer than its own
 //! and excludes it. Replica IDs are never added twice, so that exclusion is final.
 //!
-//! A stranded voter has acknowledged nothing, whatever its term. It therefore announces no
+//! A [stranded](crate::GroupStatus::is_stranded) voter has acknowledged nothing, whatever its term. It therefore announces no
 //! configuration, and any leader that has continued without its node replaces it.
 
 use std::collections::hash_map::Entry;
@@ -144,7 +144,6 @@ impl Replication {
                 self.reject_message(node, group, to, &message)
             }
             (GroupMessage::Probe { round }, replica) => {
-                let is_probing = replica.as_ref().is_some_and(|replica| replica.is_probing());
                 let report = replica.and_then(|replica| replica.answer_probe(&mut self.context));
                 let reports = report
                     .into_iter()
@@ -155,11 +154,7 @@ impl Replication {
                     batch,
                     node,
                     group,
-                    GroupMessage::ProbeReply {
-                        round,
-                        reports,
-                        is_probing,
-                    },
+                    GroupMessage::ProbeReply { round, reports },
                 );
                 self.send_committed_membership(node, group, LogId::default());
             }
@@ -188,14 +183,9 @@ impl Replication {
             (GroupMessage::CommittedMembership(membership), _) => {
                 self.learn_membership(node, group, &membership)
             }
-            (
-                GroupMessage::ProbeReply {
-                    round,
-                    reports,
-                    is_probing,
-                },
-                Some(replica),
-            ) => replica.handle_probe_reply(node, round, reports, is_probing),
+            (GroupMessage::ProbeReply { round, reports }, Some(replica)) => {
+                replica.handle_probe_reply(node, round, reports)
+            }
             (
                 GroupMessage::ReplicaCreated {
                     membership_id,
@@ -254,7 +244,7 @@ impl Replication {
         };
         let message = GroupMessage::CommittedMembership(membership.clone());
         if membership.has_single_voter() {
-            // A creation or a recovery is committed only by its sync. If a crash undid it, the
+            // A creation is committed only by its sync. If a crash undid it, the
             // replicas that it had deleted would announce it to the last one.
             let batch = self.context.disk.get_last_written_batch();
             self.context.send_after_sync(batch, node, group, message);
@@ -264,12 +254,13 @@ impl Replication {
     }
 
     fn learn_membership(&mut self, sender: NodeId, group: GroupId, membership: &Membership) {
-        self.release_retained_log(group, membership);
         let Some(replica) = self.groups.mark_dirty(group) else {
             return;
         };
         if !replica.is_initialized()
             || !membership.is_valid()
+            // The only voter of a recovery of format 3 is no second copy, and may be lost.
+            || membership.has_unplanned_growth()
             || membership.id <= replica.get_membership().id
         {
             return;

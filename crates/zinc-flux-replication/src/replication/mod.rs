@@ -6,7 +6,6 @@
 mod dispatch;
 mod operations;
 mod periodic;
-mod retention;
 mod schedule;
 
 use std::time::Duration;
@@ -19,11 +18,10 @@ use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
 pub use self::operations::GroupError;
 use self::periodic::PeriodicChecks;
 use crate::context::Context;
-use crate::disk::{Disk, GroupMetadata};
+use crate::disk::{Disk, GroupMetadata, Vote};
 use crate::frame_phase::FramePhase;
 use crate::peers::Peers;
 use crate::replica::{InitialState, Replica};
-use crate::retained_log::RetainedLog;
 use crate::{
     GroupEvent, GroupId, MessageError, NodeId, Outbox, ReplicationConfig, ReplicationCounters,
 };
@@ -132,7 +130,6 @@ impl Replication {
             has_route_changes: true,
             lazy_scheduler: Default::default(),
             tombstones: Default::default(),
-            retained_logs: Default::default(),
             timers: Default::default(),
             snapshot_queue: Default::default(),
             events: Default::default(),
@@ -171,8 +168,13 @@ impl Replication {
             .map(|data| postcard::from_bytes(&data))
             .transpose()?;
         let GroupMetadata { vote, tombstone } = metadata.unwrap_or_default();
-        let is_replaced = (tombstone.as_ref())
-            .is_some_and(|tombstone| tombstone.committed_membership.has_unplanned_growth());
+        // A recovery of format 3 kept the log of a replica that it replaced, which may be the last copy.
+        // Under an ID that no configuration lists, a salvage can read it, and it never votes.
+        let vote = vote.or_else(|| {
+            let membership = &tombstone.as_ref()?.committed_membership;
+            (membership.has_unplanned_growth() && stored.snapshot.is_some())
+                .then(|| Vote::new(self.context.allocate_replica_id(), 0))
+        });
         self.context
             .tombstones
             .extend(tombstone.map(|tombstone| (group, tombstone)));
@@ -188,10 +190,6 @@ impl Replication {
                 )?;
                 self.groups
                     .insert(group, Replica::new(&self.context, state));
-            }
-            (None, Some(snapshot)) if is_replaced => {
-                let log = RetainedLog::from_stored(snapshot, stored.entries, stored.commit_index)?;
-                self.context.retained_logs.insert(group, log);
             }
             // A log that was truncated at a corruption may lack either part; the replica is then missing.
             (None, Some(_)) => self.context.disk.wal.clear_log(group.0),

@@ -31,8 +31,6 @@ pub enum GroupError {
     InvalidNodes { nodes: Vec<NodeId> },
     #[error("the lost voters of group {group} are a quorum, so only they may hold some commits")]
     LostQuorum { group: GroupId },
-    #[error("the snapshot of the retained log of group {group} is still being encoded; retry")]
-    SnapshotPending { group: GroupId },
 }
 
 fn check_size(data: &[u8]) -> Result<(), GroupError> {
@@ -42,7 +40,7 @@ fn check_size(data: &[u8]) -> Result<(), GroupError> {
     })
 }
 
-pub(super) fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
+fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
     let has_duplicate = (1..nodes.len()).any(|index| nodes[..index].contains(&nodes[index]));
     if nodes.is_empty() || has_duplicate {
         Err(GroupError::InvalidNodes {
@@ -111,7 +109,6 @@ impl Replication {
                 replica.remove(context, &membership);
             }
             context.tombstones.remove(&group);
-            context.retained_logs.remove(&group);
             context.disk.wal.remove_group(group.0);
         }
     }
@@ -271,8 +268,6 @@ impl Replication {
     pub fn provide_snapshot(&mut self, request: SnapshotRequest, data: Bytes) {
         if let Ok((replica, context)) = self.modify_replica(request.group) {
             replica.provide_snapshot(context, &request, data);
-        } else if let Some(log) = self.context.retained_logs.get_mut(&request.group) {
-            log.provide_snapshot(request.id, data);
         }
     }
 
@@ -288,67 +283,6 @@ impl Replication {
         newest_node: NodeId,
     ) -> Result<(), GroupError> {
         (self.modify_replica(group)?.0).exclude_lost_nodes(lost_nodes, newest_node)
-    }
-
-    /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only
-    /// other replicas hold are lost. Call it on one survivor only, the one with the longest log,
-    /// and only if no quorum of the old voters is running. If the node restarts before the group has
-    /// a second voter, the replica is [stranded](GroupStatus::is_stranded).
-    ///
-    /// `first_entry` follows the log in every copy of the restarted group, before any proposal.
-    pub fn force_group(
-        &mut self,
-        group: GroupId,
-        nodes: &[NodeId],
-        first_entry: Option<Bytes>,
-    ) -> Result<(), GroupError> {
-        check_nodes(nodes)?;
-        let (replica, context) = self.modify_replica(group)?;
-        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes, first_entry);
-        Ok(())
-    }
-
-    /// Like [`force_group`](Self::force_group), if the voters on `lost_nodes` are no quorum by
-    /// themselves. The longest surviving log then holds every commit, unless its disk is old.
-    pub fn resume_group(
-        &mut self,
-        group: GroupId,
-        lost_nodes: &[NodeId],
-        nodes: &[NodeId],
-    ) -> Result<(), GroupError> {
-        check_nodes(nodes)?;
-        let (replica, context) = self.modify_replica(group)?;
-        if replica.get_quorums().can_commit_on(lost_nodes) {
-            return Err(GroupError::LostQuorum { group });
-        }
-        // A repeated recovery must not outrank one that happened meanwhile.
-        let term_increment = if replica.is_stranded(context) || replica.has_recovery_term() {
-            1
-        } else {
-            LogId::RESUMED_TERM_INCREMENT
-        };
-        replica.force_single_voter(context, term_increment, nodes, None);
-        Ok(())
-    }
-
-    /// Records that another replica is about to restart `group`, by skipping the terms that a recovery
-    /// skips. The last entry then [precedes a recovery](LogId::precedes_recovery) until a leader appends one.
-    pub fn record_recovery(&mut self, group: GroupId) -> Result<(), GroupError> {
-        let (replica, context) = self.modify_replica(group)?;
-        replica.enter_recovery_term(context);
-        Ok(())
-    }
-
-    /// Like [`resume_group`](Self::resume_group), but leaves the replica
-    /// [stranded](GroupStatus::is_stranded). It keeps its log, and no lost voter can rejoin through it.
-    pub fn strand_voter(
-        &mut self,
-        group: GroupId,
-        lost_nodes: &[NodeId],
-    ) -> Result<(), GroupError> {
-        self.resume_group(group, lost_nodes, &[self.context.config.node_id])?;
-        self.modify_replica(group)?.0.restart_rejoin();
-        Ok(())
     }
 
     /// Whether proposals to `group` succeed on this node.

@@ -178,9 +178,7 @@ impl Replication {
         while let Some(key) = self.context.disk.wal.poll_checkpoint_request() {
             has_request = true;
             let (group, context) = (GroupId(key), &mut self.context);
-            if let Some(log) = context.retained_logs.get(&group) {
-                log.start_checkpoint(&mut context.disk.wal, group);
-            } else if let Some(replica) = self.groups.replicas.get_mut(&group) {
+            if let Some(replica) = self.groups.replicas.get_mut(&group) {
                 replica.start_checkpoint(context);
             }
         }

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use zinc_flux_replication::NodeId;
-use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
 
@@ -32,15 +31,5 @@ fn demoted_replica_replaces_a_failed_voter() {
     cluster.run_for(2000);
     cluster.stop_node(NodeId(1), true);
     cluster.start_node(NodeId(2));
-    assert_group_resumes(&mut cluster);
-}
-
-#[test]
-#[should_panic(expected = "the group has no leader")]
-fn group_resumes_after_a_restart_beside_a_node_without_its_replica() {
-    let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
-    (1..3).for_each(|node| cluster.stop_node(NodeId(node), true));
-    cluster.get_machine(NodeId(2)).disk = SimulatedFileSystem::new();
-    (1..3).for_each(|node| cluster.start_node(NodeId(node)));
     assert_group_resumes(&mut cluster);
 }

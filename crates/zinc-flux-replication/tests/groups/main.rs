@@ -8,6 +8,5 @@ mod old_disks;
 mod operator;
 mod outages;
 mod random_schedules;
-mod retained_logs;
 mod scenarios;
 mod snapshots;

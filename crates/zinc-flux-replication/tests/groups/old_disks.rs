@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
@@ -34,7 +34,7 @@ fn only_voter_of_a_growing_group_restarts_on_an_old_disk() {
         let replication = cluster.get_replication(NODES[0]);
         if (replication.get_group_status(GROUP)).is_some_and(|status| status.awaits_creation) {
             assert!(!replication.is_leader(GROUP));
-            let (term, snapshot) = (LogId::RESUMED_TERM_INCREMENT, vec![0; 16].into());
+            let (term, snapshot) = (1024, vec![0; 16].into());
             (replication.supersede_group(GROUP, term, snapshot, &NODES[..3])).unwrap();
             cluster.checker = Default::default();
         }
@@ -98,39 +98,6 @@ fn survivor_of_two_voters_restores_the_other_over_an_obsolete_replica() {
         SimulatedFileSystem::from_image(old_disk),
     );
     cluster.wait_for_commits(3);
-}
-
-#[test]
-fn disk_from_the_creation_does_not_replace_the_only_voter_of_a_recovery() {
-    let mut cluster = Cluster::start_creation(1, 3, 1, Duration::ZERO);
-    cluster.run_for(3);
-    let old_disk = cluster.get_machine(NODES[0]).disk.capture_image();
-    cluster.wait_until(Cluster::is_healthy);
-    cluster.wait_for_commits(10);
-    cluster.proposal_probability = 0.0;
-    cluster.run_for(100);
-    cluster.stop_node(NODES[0], true);
-    cluster.stop_node(NODES[2], true);
-    (cluster
-        .get_replication(NODES[1])
-        .force_group(GROUP, &NODES[1..2], None))
-    .unwrap();
-    cluster.run_for(100);
-    let disk = cluster.get_machine(NODES[1]).disk.clone();
-    restart_with_disk(&mut cluster, NODES[1], disk);
-    restart_with_disk(
-        &mut cluster,
-        NODES[0],
-        SimulatedFileSystem::from_image(old_disk),
-    );
-    restart_with_disk(&mut cluster, NODES[2], SimulatedFileSystem::new());
-    cluster.run_for(5000);
-    assert!(cluster.find_leader(GROUP).is_none());
-    (cluster
-        .get_replication(NODES[1])
-        .resume_group(GROUP, &[], &NODES[..3]))
-    .unwrap();
-    cluster.wait_until(Cluster::is_healthy);
 }
 
 /// Nodes 1 and 2 see a restart beside a node without its replica, and only one member's disk is faulty.

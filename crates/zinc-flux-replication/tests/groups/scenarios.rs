@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupId, GroupStatus, NodeId, RejoinStatus};
+use zinc_flux_replication::{GroupError, GroupId, GroupStatus, NodeId, RejoinStatus};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
@@ -221,7 +221,7 @@ fn replaces_a_wiped_replica_on_the_same_node() {
 }
 
 #[test]
-fn restart_beside_a_lost_replica_blocks_until_recovery() {
+fn restart_beside_a_lost_replica_blocks_until_a_release() {
     let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
     cluster.stop_node(NODES[1], true);
     wipe_node(&mut cluster, NODES[0]);
@@ -241,21 +241,15 @@ fn restart_beside_a_lost_replica_blocks_until_recovery() {
 }
 
 #[test]
-fn forced_group_outranks_lost_replicas_that_return() {
+fn minority_waits_for_its_lost_replicas() {
     let mut cluster = Cluster::start(1, 5, 1, Duration::ZERO);
     cluster.wait_for_commits(10);
-    NODES[1..3]
-        .iter()
-        .for_each(|&node| cluster.stop_node(node, false));
-    cluster.run_for(1000);
-    let replication = cluster.get_replication(NODES[0]);
-    replication
-        .force_group(GROUP, &[NODES[0], NODES[3], NODES[4]], None)
-        .unwrap();
-    cluster.wait_until(Cluster::is_healthy);
-    NODES[1..3]
-        .iter()
-        .for_each(|&node| cluster.start_node(node));
+    (NODES[..3].iter()).for_each(|&node| cluster.stop_node(node, false));
+    cluster.start_node(NODES[0]);
+    let result = (cluster.get_replication(NODES[0])).release_group(GROUP, &NODES[1..3], NODES[0]);
+    assert_eq!(result, Err(GroupError::LostQuorum { group: GROUP }));
+    assert!(!cluster.run_until(Duration::from_secs(10), has_leaders));
+    (NODES[1..3].iter()).for_each(|&node| cluster.start_node(node));
     cluster.wait_until(Cluster::is_healthy);
     cluster.wait_for_commits(10);
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant checked: every group regains a leader and all its replicas, every region ticks, IDs can be
 //! used, and replicas at the same log index hold the same state. The operator intervenes only in the one
-//! case that the design allows: a replica is lost while another has to rejoin.
+//! case that the design allows: a machine is lost while a voter has to rejoin or a replica is demoted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{NodeCore, RegionRequest, ShardId};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId, RejoinStatus};
+use zinc_flux_workload::DiskDamage;
 
 use super::accounts::use_first_accounts;
 use crate::FaultPath;
@@ -246,26 +247,39 @@ fn waits_for_lost_voter(cluster: &Cluster, group: GroupId, allows_blocked_rejoin
 }
 
 async fn recover_group(simulation: &Simulation, group: GroupId, allows_blocked_rejoin: bool) {
-    if !waits_for_lost_voter(&simulation.get_cluster(), group, allows_blocked_rejoin) {
+    let list_lost_nodes = || {
+        let cluster = simulation.get_cluster();
+        let nodes = cluster.get_nodes().iter().enumerate();
+        let lost_nodes = nodes.filter(|(index, node)| {
+            node.context.id.0 as usize == *index && node.has_started && node.get_core().is_none()
+        });
+        Vec::from_iter(lost_nodes.map(|(index, _)| index))
+    };
+    // While every node runs, the group must heal by itself.
+    if list_lost_nodes().is_empty()
+        || !waits_for_lost_voter(&simulation.get_cluster(), group, allows_blocked_rejoin)
+    {
         return;
     }
     for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
-        let stopped_nodes = (simulation.get_cluster().get_nodes().iter())
-            .filter(|node| node.has_started && node.get_core().is_none())
-            .map(|node| node.context.id)
-            .collect();
-        let result = simulation
-            .submit_control_request(ControlRequest::RecoverGroup {
-                group,
-                is_dry_run: false,
-                requires_quorum: true,
-                stopped_nodes,
-                known_nodes: Vec::new(),
-            })
-            .await;
+        let is_dry_run = false;
+        let request = ControlRequest::ReleaseGroup { group, is_dry_run };
+        let result = simulation.submit_control_request(request).await;
         tracing::info!(?group, ?result, "recovery");
-        if result.is_ok() {
-            return simulation.mark_path(FaultPath::GroupRecovered);
+        match result {
+            Ok(_) => return simulation.mark_path(FaultPath::GroupRecovered),
+            Err(error) if error.to_string().contains("empty data directory") => {
+                for index in list_lost_nodes() {
+                    simulation
+                        .get_cluster()
+                        .update_node(index, |node, environment| {
+                            node.damage_disk(DiskDamage::Wipe);
+                            node.start_process(environment);
+                        });
+                }
+                return;
+            }
+            Err(_) => {}
         }
     }
 }

@@ -333,7 +333,6 @@ pub fn build_cluster_file(token: &str, configs: &[NodeConfig]) -> Result<Cluster
             .find_map(|config| config.successor.as_ref()?.world_ids.last())
             .map(WorldId::to_string),
         nodes: nodes.collect(),
-        recovery_terms: Default::default(),
     })
 }
 

@@ -45,7 +45,7 @@ fn registry_starts_on_two_nodes_and_gains_the_third() {
     write_layout(&workspace, 3);
     let _nodes = [0, 1].map(|node| NodeProcess::start(&workspace, node));
     wait_until("an audit balances after the recovery", || {
-        ["region recover all --stopped-nodes 2", "audit --timeout 3s"]
+        ["region recover all", "audit --timeout 3s"]
             .iter()
             .all(|arguments| workspace.try_command(arguments).status.success())
     });

@@ -58,13 +58,9 @@ pub(super) struct DirectoryLeader {
     push_queue: BTreeSet<NodeId>,
     push_times: BTreeMap<NodeId, Duration>,
     next_push_time: Duration,
-    /// The nodes whose discarded registration this leader has proposed again.
-    restored_members: BTreeSet<NodeId>,
     is_starting_world: bool,
     is_changing_registry: bool,
     is_deleting_regions: bool,
-    /// The latest result of [`lacks_second_voter`].
-    is_suspended: bool,
 }
 
 impl DirectoryLeader {
@@ -87,11 +83,9 @@ impl DirectoryLeader {
             push_queue: BTreeSet::new(),
             push_times: BTreeMap::new(),
             next_push_time: now,
-            restored_members: BTreeSet::new(),
             is_starting_world: false,
             is_changing_registry: false,
             is_deleting_regions: false,
-            is_suspended: false,
             topology: TopologyCoordinator::default(),
         }
     }
@@ -113,9 +107,6 @@ impl DirectoryLeader {
     }
 
     pub fn get_next_timeout(&self) -> Duration {
-        if self.is_suspended {
-            return self.next_round_time;
-        }
         let push_time = (!self.push_queue.is_empty()).then_some(self.next_push_time);
         push_time
             .into_iter()
@@ -127,7 +118,7 @@ impl DirectoryLeader {
     pub fn process(&mut self, context: &mut Context, view: &ClusterView) {
         let now = context.now.monotonic;
         self.observations.now = now;
-        if !self.is_suspended && self.audits.poll_start(context, view) {
+        if self.audits.poll_start(context, view) {
             let command = DirectoryCommand::AllocateEpoch {
                 observed_epoch: self.find_used_epoch(view),
             };
@@ -140,7 +131,7 @@ impl DirectoryLeader {
             self.next_round_time = now + ROUND_INTERVAL;
             self.run_round(context, view);
         }
-        if !self.is_suspended && !self.push_queue.is_empty() && now >= self.next_push_time {
+        if !self.push_queue.is_empty() && now >= self.next_push_time {
             self.next_push_time = now + PUSH_INTERVAL;
             for _ in 0..PUSH_BATCH_LENGTH {
                 let Some(node) = self.push_queue.pop_first() else {
@@ -166,8 +157,7 @@ impl DirectoryLeader {
 
     /// Advances the changes of the topology, and deletes the removed regions that no cut needs.
     pub fn advance_topology(&mut self, context: &mut Context, state: &DirectoryState) {
-        self.is_suspended = lacks_second_voter(context, &state.view);
-        if self.is_suspended || self.needs_salvage {
+        if self.needs_salvage {
             return;
         }
         let now = context.now.monotonic;
@@ -309,23 +299,11 @@ impl DirectoryLeader {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
         }
-        // The check of the nodes must wait for these too.
-        for (&member, descriptor) in &report.discarded_members {
-            if !view.members.contains_key(&member) && !self.restored_members.contains(&member) {
-                let command = DirectoryCommand::RegisterNode(member, descriptor.clone());
-                (self.restored_members).extend(propose_command(context, &command).map(|_| member));
-            }
-        }
         if view.world.is_some() && !view.members.contains_key(&node) {
             // A lossy recovery has discarded its registration, and placement knows only members.
             report.led_groups.clear();
         }
-        // Another recovery may replace this history, and could not then update a cached view of it.
-        let update = if lacks_second_voter(context, view) {
-            ViewUpdate::default()
-        } else {
-            self.plan_update(view, node, report.view_version)
-        };
+        let update = self.plan_update(view, node, report.view_version);
         let clock_range_ms = (report.replica_count == 0 && node != context.config.node_id)
             .then(|| context.peer_clocks.find_recent_range_ms(context.now));
         let needs_departures = report.needs_departures;
@@ -345,9 +323,7 @@ impl DirectoryLeader {
         if confirms_departures {
             replacements.extend(self.observations.list_possible_departures(view, node));
         }
-        let clears_empty_disk = self.observations.can_clear_empty_disk(view, node);
         let directives = directives
-            .chain(clears_empty_disk.then_some(Directive::ClearEmptyDisk))
             .chain(confirms_departures.then_some(Directive::ConfirmDepartures))
             .chain(clock_range_ms.map(Directive::RecordClockRange))
             .chain(plan_shard_creation(view, node))
@@ -504,11 +480,6 @@ fn build_round_input<'a>(
             retains_state: audits.is_retaining_state(),
         },
     }
-}
-
-/// Whether a recovery has left the directory of a replicated world with one voter.
-pub(super) fn lacks_second_voter(context: &Context, view: &ClusterView) -> bool {
-    view.world.is_some() && !context.is_replicated(GroupId::DIRECTORY)
 }
 
 /// Returns `None` if this node has lost, or is transferring, the leadership.

@@ -30,12 +30,11 @@ use std::time::Duration;
 use zinc_flux_replication::{GroupEvent, GroupId};
 
 use crate::context::Context;
-use crate::control::protocol::{SINGLE_VOTER_CAUSE, send_outcome};
 use crate::error::FatalError;
 use crate::message::peer::PeerRequest;
-use crate::message::{AnyControlRequest, ControlError, RequestError, RequestId, RequestResult};
+use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
-use leader::{DirectoryLeader, lacks_second_voter};
+use leader::DirectoryLeader;
 use reads::{ReadKind, UnconfirmedReads};
 pub(super) use state::DirectoryState;
 
@@ -96,15 +95,7 @@ impl Directory {
         reply_to: ReplyTo,
         request: AnyControlRequest,
     ) {
-        let needs_replication = !matches!(
-            request,
-            AnyControlRequest::Peer(PeerRequest::SubmitReport(..) | PeerRequest::GetStatus)
-        );
         match &mut self.leader {
-            Some(_) if needs_replication && lacks_second_voter(context, &self.state.view) => {
-                let message = format!("the directory has {SINGLE_VOTER_CAUSE}");
-                send_outcome(context, reply_to, Err(ControlError::Unavailable(message)));
-            }
             Some(leader) => {
                 let kind = ReadKind::from_request(&request);
                 let access = match &request {

@@ -28,7 +28,7 @@ use crate::message::AnyControlRequest::{self, Peer, Public};
 use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
-    MemberState, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
+    MemberState, Remedy, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -341,9 +341,15 @@ impl DirectoryLeader {
         let mut status = ClusterStatus {
             last_audit: state.audits.back().cloned(),
             topology_changes: self.topology.list_pending_changes(&state.changes),
-            ..build_status(observations, view, context.config.node_id)
+            ..build_status(
+                observations,
+                view,
+                &state.former_nodes,
+                context.config.node_id,
+            )
         };
         if self.needs_salvage {
+            status.directory.remedy = Some(Remedy::Salvage);
             status.directory.blocked_cause = Some(UNFINISHED_RECOVERY_CAUSE.to_owned());
         }
         let shards = (view.iter_shards().zip(&mut status.shards))

@@ -3,16 +3,15 @@
 //! Invariant: a new attempt starts above the terms of the earlier ones, and every node whose view
 //! lets a shard serve has deleted its replicas of those. An abandoned group therefore serves nothing.
 
-use zinc_flux_replication::LogId;
-
 use super::shards::{find_new_shard, place_shards};
 use super::state::DirectoryCommand;
 use super::topology::is_usable;
+use crate::control::creation::SUPERSEDING_TERM_INCREMENT;
 use crate::control::observations::Observations;
 use crate::message::{ClusterView, ShardId};
 
 /// Exceeds the terms of one attempt, whose group is created again if its first voter loses its disk.
-const TERM_COUNT_PER_ATTEMPT: u64 = 16 * LogId::RESUMED_TERM_INCREMENT;
+const TERM_COUNT_PER_ATTEMPT: u64 = 16 * SUPERSEDING_TERM_INCREMENT;
 
 /// Returns the command that confirms a shard whose latest attempt has created its group.
 pub(super) fn plan_confirmation(

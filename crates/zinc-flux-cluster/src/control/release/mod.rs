@@ -10,6 +10,7 @@
 mod automatic;
 mod diagnosis;
 mod holders;
+mod remedy;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +21,8 @@ pub(super) use self::automatic::ReleaseScheduler;
 use self::diagnosis::{Diagnosis, ReachableReplica, diagnose_group, find_newest_replica};
 use self::holders::list_unverified_nodes;
 pub(super) use self::holders::{FormerNodes, list_silent_racks};
+use self::remedy::EMPTY_DISK_ADVICE;
+pub(super) use self::remedy::choose_remedy;
 use super::Control;
 use super::creation::build_unreachable_error;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
@@ -51,6 +54,8 @@ pub(super) struct Release {
     caller: Option<ReleaseCaller>,
     /// The nodes that held a replica at the first probe, and the boot ID of each.
     first_holders: Vec<(NodeId, u64)>,
+    /// The nodes that have missed a probe. Asking them again would only add another timeout.
+    silent_nodes: BTreeSet<NodeId>,
     silent_racks: BTreeSet<String>,
 }
 
@@ -87,11 +92,11 @@ impl Release {
             }
             Diagnosis::Releasable { .. } => format!("{name} waits for a silent node"),
             Diagnosis::HasQuorum | Diagnosis::Rejoining => format!("{name} {NO_RECOVERY_NEEDED}"),
-            Diagnosis::NeedsNode(node) => format!(
-                "{name} has no quorum without node {node}; start it, with an empty data directory if its disk is lost"
-            ),
+            Diagnosis::NeedsNode(node) => {
+                format!("{name} has no quorum without node {node}; start it, {EMPTY_DISK_ADVICE}")
+            }
             Diagnosis::MayLackCommits(cause) => format!(
-                "{name} may lack commits, because {cause}; unless its other disks return, run `zinc-flux salvage`"
+                "{name} may lack commits, because {cause}; unless its other disks return, run `zinc-flux salvage --dry-run`"
             ),
         };
         Err(ControlError::Conflict(message))
@@ -116,6 +121,7 @@ impl Control {
             group,
             caller,
             first_holders: Vec::new(),
+            silent_nodes: BTreeSet::new(),
             silent_racks: BTreeSet::new(),
         };
         let progress = self.plan_first_probe(context, group);
@@ -171,10 +177,8 @@ impl Control {
     ) {
         let outcome = match progress {
             Ok(Progress::Broadcast(nodes, request, step)) => {
-                let (nodes, purpose) = (
-                    Vec::from_iter(nodes),
-                    BroadcastPurpose::Release(release, step),
-                );
+                let nodes = Vec::from_iter(&nodes - &release.silent_nodes);
+                let purpose = BroadcastPurpose::Release(release, step);
                 return (self.operations).start_broadcast(
                     context,
                     &nodes,
@@ -214,6 +218,7 @@ impl Control {
         step: ReleaseStep,
         broadcast: &BroadcastResult,
     ) {
+        release.silent_nodes.extend(&broadcast.silent_nodes);
         let progress =
             match step {
                 ReleaseStep::ProbeVoters => self.check_voters(context, &mut release, broadcast),
@@ -237,13 +242,8 @@ impl Control {
         release.first_holders = holders.map(|(node, probe)| (node, probe.boot_id)).collect();
         // The view may omit a voter, which has not been probed then.
         let newest = find_newest_replica(&list_replicas(broadcast));
-        let mut nodes = BTreeSet::from_iter(
-            broadcast
-                .responses
-                .keys()
-                .chain(&broadcast.silent_nodes)
-                .copied(),
-        );
+        let mut nodes = release.silent_nodes.clone();
+        nodes.extend(broadcast.responses.keys());
         let probed_count = nodes.len();
         nodes.extend(
             newest
@@ -316,24 +316,27 @@ impl Control {
             let message = format!("node {peer} may know of further members; retry");
             return Err(ControlError::Unavailable(message));
         }
-        let silent_nodes = broadcast.silent_nodes.iter().copied().collect();
-        let unverified_nodes =
-            list_unverified_nodes(view, &silent_nodes, &lost_nodes, &release.silent_racks);
+        let unverified_nodes = list_unverified_nodes(
+            view,
+            &release.silent_nodes,
+            &lost_nodes,
+            &release.silent_racks,
+        );
         if !unverified_nodes.is_empty() {
             return Err(ControlError::Conflict(format!(
-                "{} may have moved to nodes {}, which are silent; start them, with an empty data directory if a disk is lost",
+                "{} may have moved to nodes {}, which are silent; start them, {EMPTY_DISK_ADVICE}",
                 describe_group(group),
                 format_nodes(&unverified_nodes)
             )));
         }
-        let (report, revision) = build_report(broadcast, &survivors, &lost_nodes);
+        let report = build_report(broadcast, &survivors, &lost_nodes);
         match &release.caller {
             Some(caller)
                 if caller
                     .expected_revision
-                    .is_some_and(|expected| expected != revision) =>
+                    .is_some_and(|expected| expected != report.revision) =>
             {
-                return Ok(Progress::Finish(ControlResponse::Revision(revision)));
+                return Ok(Progress::Finish(ControlResponse::Revision(report.revision)));
             }
             Some(caller) if caller.is_dry_run => {
                 return Ok(Progress::Finish(ControlResponse::Recovery(report)));
@@ -382,19 +385,19 @@ impl Control {
     }
 }
 
-/// Returns the report of a dry run, and its revision.
 fn build_report(
     broadcast: &BroadcastResult,
     survivors: &[NodeId],
     lost_nodes: &[NodeId],
-) -> (RecoveryReport, LogId) {
+) -> RecoveryReport {
     let replicas = list_replicas(broadcast).into_iter();
     let replicas = Vec::from_iter(replicas.map(|(node, replica)| (node, replica.last_log_id)));
     let voters = replicas.iter().filter(|(node, _)| survivors.contains(node));
     let (survivor, revision) =
         *(voters.max_by_key(|(_, log_id)| log_id)).expect("a releasable group has a survivor");
-    let report = RecoveryReport {
+    RecoveryReport {
         survivor,
+        revision,
         replicas,
         unreachable_nodes: lost_nodes.to_vec(),
         risks: vec![format!(
@@ -402,7 +405,5 @@ fn build_report(
             format_nodes(survivors)
         )],
         is_applied: false,
-        term: 0,
-    };
-    (report, revision)
+    }
 }

@@ -75,6 +75,14 @@ impl Follower {
     }
 
     fn send_pending_entries(&self, consensus: &mut Consensus) {
+        let progress = consensus.get_progress(self.member.replica);
+        assert!(
+            progress.matched < progress.next_idx
+                && progress.matched <= consensus.raft.raft_log.last_index(),
+            "group {}: {progress:?} of {:?} is outside the log",
+            consensus.group,
+            self.member
+        );
         while self.has_pending_entries(consensus) {
             let message_count = consensus.raft.msgs.len();
             consensus.raft.send_append(self.member.replica.0);

@@ -133,7 +133,7 @@ pub async fn resume_region(
         .map(|_| NoContent)
 }
 
-/// Restarts a region that has lost its quorum from its most current replica. It may lose data.
+/// Lets the surviving majority of a region's voters rejoin without a lost one. It changes no log.
 #[utoipa::path(post, path = "/v1/regions/{region}/recover", request_body = RecoveryRequest,
     params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
@@ -149,7 +149,7 @@ pub async fn recover_region(
     recover_group(&session, GroupId(region), query, body).await
 }
 
-/// Restarts the directory from its most current replica. It may lose data.
+/// Lets the surviving majority of the directory's voters rejoin without a lost one. It changes no log.
 #[utoipa::path(post, path = "/v1/directory/recover", request_body = RecoveryRequest,
     params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
@@ -161,8 +161,7 @@ pub async fn recover_directory(
     recover_group(&session, GroupId::DIRECTORY, query, body).await
 }
 
-/// Restarts a shard of the account registry from its most current replica. If that may discard
-/// commits, the shard then reads every region again, so no account is lost.
+/// Lets the surviving majority of a registry shard's voters rejoin without a lost one. It changes no log.
 #[utoipa::path(post, path = "/v1/registry/shards/{shard}/recover", request_body = RecoveryRequest,
     params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
@@ -200,36 +199,23 @@ async fn recover_group(
     query: RevisionQuery,
     body: RecoveryRequest,
 ) -> JsonResult<RecoveryReport> {
-    let request = ControlRequest::RecoverGroup {
-        group,
-        is_dry_run: body.dry_run,
-        requires_quorum: !body.accept_data_loss,
-        stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
-        known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
-    };
-    let request = match body.known_term {
-        Some(term) => ControlRequest::WithKnownTerm(term, request.into()),
-        None => request,
-    };
+    let is_dry_run = body.dry_run;
+    let request = ControlRequest::ReleaseGroup { group, is_dry_run };
     let response = query
-        .send_control_repair(session, request, body.dry_run)
+        .send_control_repair(session, request, is_dry_run)
         .await?;
     expect_response!(ControlResponse::Recovery(report) = response);
-    let (_, revision) = (report.replicas.iter())
-        .find(|(node, _)| *node == report.survivor)
-        .expect("the survivor is a reachable replica");
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
         node: node.0,
         term: log_id.term,
         index: log_id.index,
     });
     Ok(Json(RecoveryReport {
-        revision: format_revision(*revision),
+        revision: format_revision(report.revision),
         survivor: report.survivor.0,
         replicas: replicas.collect(),
         unreachable_nodes: encode_nodes(&report.unreachable_nodes),
         risks: report.risks,
         is_applied: report.is_applied,
-        term: report.term,
     }))
 }

@@ -82,7 +82,7 @@ impl RevisionQuery {
         })
     }
 
-    /// Sends the `RecoverGroup` in `request`, or its dry run.
+    /// Sends the `ReleaseGroup` in `request`, or its dry run.
     pub(super) async fn send_control_repair(
         &self,
         session: &Session,

@@ -297,11 +297,33 @@ async fn repair_runs_only_for_the_revision_of_its_dry_run() {
             .fetch_answer(cluster)
             .await
     };
-    let path = "/v1/regions/0/recover";
-    cluster.nodes.truncate(1);
-    let mut body = json!({"dry_run": true, "accept_data_loss": true, "stopped_nodes": [1, 2]});
-    let (status, report) = post(&cluster, path.into(), body.clone()).await;
-    assert_eq!(status, 200, "{report}");
+    let path = "/v1/directory/recover";
+    let mut body = json!({"dry_run": true});
+    // A slow shutdown lets the nodes demote one of them, and the restarted two then need no release.
+    for attempt_index in 0.. {
+        std::thread::scope(|scope| {
+            for node in cluster.nodes.drain(..) {
+                scope.spawn(|| drop(node));
+            }
+        });
+        let start_node = |index: usize| Node::start(cluster.configs[index].clone()).unwrap();
+        cluster.nodes = vec![start_node(0), start_node(1)];
+        let (status, report) = post(&cluster, path.into(), body.clone()).await;
+        if status == 200 {
+            break;
+        }
+        assert!(attempt_index < 5, "{report}");
+        cluster
+            .nodes
+            .push(Node::start(cluster.configs[2].clone()).unwrap());
+        super::wait_until(|| {
+            cluster
+                .nodes
+                .iter()
+                .all(|node| node.inspect_core(|core| core.get_replication().is_rejoined()))
+        });
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
     body["dry_run"] = false.into();
     let answer = post(&cluster, format!("{path}?revision=999-0"), body.clone()).await;
     assert_problem(&answer, 409, "the revision has changed");
