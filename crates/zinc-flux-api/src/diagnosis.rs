@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AuditVerdict, ClusterStatus, DegradedLink, GroupState, GroupStatus, NodeStatus, ShardStatus,
+    AuditVerdict, ClusterStatus, DegradedLink, GroupState, GroupStatus, NodeStatus, Remedy,
+    ShardStatus,
 };
 
 /// How urgent a [`ClusterProblem`] is.
@@ -391,7 +392,7 @@ fn get_severity(state: GroupState) -> Severity {
     }
 }
 
-/// Returns a cause that holds for every group in the state of `group`. `{group}` stands for one of them.
+/// Returns a cause that holds for every group with the state and remedy of `group`. `{group}` stands for one of them.
 fn summarize_state(group: &GroupStatus) -> Option<&'static str> {
     Some(match group.state {
         GroupState::Serving | GroupState::Creating => return None,
@@ -399,15 +400,17 @@ fn summarize_state(group: &GroupStatus) -> Option<&'static str> {
             "paused after repeated physics failures; resume each, as with `zinc-flux region resume {group}`"
         }
         GroupState::Electing => "no leader has reported; an election may be in progress",
-        GroupState::Blocked if group.leader.is_some() => {
-            "only one voter, and a commit needs two; start another node, or add one with `zinc-flux node add`"
-        }
-        GroupState::Blocked => {
-            "no quorum; start the missing nodes, or if their data cannot return, run `zinc-flux region recover all --dry-run`"
-        }
-        GroupState::Unreachable => {
-            "unreachable: a majority of the replicas is silent; start or reconnect their nodes, or if their data cannot return, recover each, starting with `zinc-flux region recover {group} --dry-run`"
-        }
+        GroupState::Blocked | GroupState::Unreachable => match group.remedy {
+            Some(Remedy::Wait) | None => {
+                "no quorum; wait, and start or reconnect the silent nodes, with an empty data directory if a disk is lost"
+            }
+            Some(Remedy::Recover) => {
+                "no quorum, because a voter waits to rejoin; unless the silent nodes return, run `zinc-flux region recover all`"
+            }
+            Some(Remedy::Salvage) => {
+                "the reachable replicas may lack commits; unless the other disks return, run `zinc-flux salvage --dry-run`"
+            }
+        },
         GroupState::Unknown => "the state is unknown, because too few nodes report",
     })
 }

@@ -166,6 +166,18 @@ impl GroupState {
     }
 }
 
+/// What ends the outage of a group whose silent nodes do not return with their data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    /// Waiting, or starting the nodes that `blocked_cause` names. An empty disk can replace a lost one.
+    Wait,
+    /// `zinc-flux region recover`.
+    Recover,
+    /// `zinc-flux salvage`.
+    Salvage,
+}
+
 /// The state of one replica group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupStatus {
@@ -181,9 +193,12 @@ pub struct GroupStatus {
     pub target_replicas: Vec<u32>,
     /// The number of voting replicas that are live and have caught up.
     pub healthy_replica_count: u8,
-    /// Why `state` is not `serving`, and the command that releases the group. For a serving group, an
+    /// Why `state` is not `serving`, and the details of `remedy`. For a serving group, an
     /// overdue move, or why the directory refuses backups after a lossy recovery.
     pub blocked_cause: Option<String>,
+    /// What the group needs if it is `blocked` or `unreachable`, or null.
+    #[serde(default)]
+    pub remedy: Option<Remedy>,
 }
 
 impl GroupStatus {

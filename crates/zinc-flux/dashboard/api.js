@@ -6,7 +6,7 @@
  * @typedef {{id: string, name: string, quantities: Quantity[], grid: Grid | null}} World
  * @typedef {{peer: number, is_halted: boolean, cause: string}} DegradedLink
  * @typedef {{state: string, leader: number | null, replicas: number[],
- *   blocked_cause: string | null}} Group
+ *   blocked_cause: string | null, remedy: "wait" | "recover" | "salvage" | null}} Group
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
  *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
  *   command_overload?: {queueing_delay_ms: number},

@@ -125,6 +125,7 @@ class Region(BaseModel):
     neighbors: list[int]
     closed_neighbors: list[int]
     blocked_cause: str | None
+    remedy: str | None = None
     command_overload: CommandOverload | None = None
 
 

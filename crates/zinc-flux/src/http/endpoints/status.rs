@@ -4,7 +4,7 @@ use axum::{Extension, Json};
 use zinc_flux_api::{
     CallerLoad, ClusterProblem, ClusterStatus, CommandOverload, DegradedLink, DuplicateAccount,
     FrequentCheckpoint, GroupState, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus,
-    Severity, ShardStatus,
+    Remedy, Severity, ShardStatus,
 };
 use zinc_flux_cluster::control::{
     self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
@@ -100,6 +100,11 @@ fn encode_group(group: &GroupOverview) -> GroupStatus {
         target_replicas: encode_nodes(&group.target_nodes),
         healthy_replica_count: group.healthy_replica_count,
         blocked_cause: group.blocked_cause.clone(),
+        remedy: group.remedy.map(|remedy| match remedy {
+            control::Remedy::Wait => Remedy::Wait,
+            control::Remedy::Recover => Remedy::Recover,
+            control::Remedy::Salvage => Remedy::Salvage,
+        }),
     }
 }
 
