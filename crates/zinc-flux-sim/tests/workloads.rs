@@ -1,11 +1,13 @@
 //! Workload files in virtual time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use zinc_flux_cluster::Tuning;
 use zinc_flux_sim::simulate_workload;
-use zinc_flux_workload::{FaultSchedule, Plan, Report, ReportBuilder, Workload};
+use zinc_flux_workload::history::RegionEvent;
+use zinc_flux_workload::{FaultSchedule, Observation, Plan, Report, ReportBuilder, Workload};
 
 fn simulate_plan(plan: Arc<Plan>) -> Report {
     let mut builder = ReportBuilder::new(plan.clone());
@@ -36,7 +38,18 @@ fn escrow_drains_while_packing_moves_slow_regions() {
     (1..=8).into_par_iter().for_each(|seed| {
         let text = include_str!("packing_during_drain.toml");
         let workload = Workload::parse(text, &[format!("run.seed={seed}")]).unwrap();
-        let report = simulate_plan(Arc::new(Plan::new(workload).unwrap()));
-        assert_eq!(report.failures, [""; 0], "seed {seed}");
+        let plan = Arc::new(Plan::new(workload).unwrap());
+        let (mut builder, mut move_count) = (ReportBuilder::new(plan.clone()), 0);
+        simulate_workload(plan.clone(), Tuning::default(), |observation| {
+            if let Observation::Region(region) = &observation
+                && matches!(region.event, RegionEvent::Acquired { .. })
+            {
+                let time = Duration::from_micros(region.time_us);
+                move_count += usize::from(time.abs_diff(plan.get_load_end()).as_secs() < 4);
+            }
+            builder.record(observation)
+        });
+        assert_eq!(builder.finish().failures, [""; 0], "seed {seed}");
+        assert!(move_count >= 16, "seed {seed}: move_count is {move_count}");
     });
 }
