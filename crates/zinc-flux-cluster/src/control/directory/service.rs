@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
-use zinc_flux_ledger::world::TopologyError;
+use zinc_flux_ledger::world::{TopologyError, WorldTopology};
 use zinc_flux_ledger::{
     CommandKey, HistoryContext, QuantityDefinition, QuantityId, RegionId, Removal,
 };
@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
 use crate::control::overview::build_status;
 use crate::control::placement::{
-    REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets,
+    REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets, place_new_world,
 };
 use crate::control::protocol::{Outcome, format_nodes};
 use crate::message::AnyControlRequest::{self, Peer, Public};
@@ -623,23 +623,15 @@ impl DirectoryLeader {
             )));
         }
         let sets = form_replica_sets(&topology, &nodes);
-        let region_count = restored_topology
-            .as_ref()
-            .map_or(plan.definition.regions.len(), |topology| {
-                topology.regions.len()
-            });
-        let placements = (0..region_count).map(|index| {
-            let leader = plan
-                .initial_leaders
-                .get(index)
-                .unwrap_or(&nodes[index * joined_count / region_count]);
+        let leaders = plan.initial_leaders.iter().enumerate();
+        let placements = leaders.map(|(index, leader)| {
             sets.get(leader).cloned().ok_or_else(|| {
                 ControlError::Invalid(format!(
                     "initial_leaders[{index}] is node {leader}, which has not joined"
                 ))
             })
         });
-        let placements = placements.collect::<Result<_, _>>()?;
+        let mut placements = placements.collect::<Result<Vec<_>, _>>()?;
         if view.directory_nodes.is_empty() {
             let changes = vec![(
                 GroupId::DIRECTORY,
@@ -661,6 +653,18 @@ impl DirectoryLeader {
             return Err(ControlError::Unavailable(
                 "the directory is creating its replicas".to_owned(),
             ));
+        }
+        let world_topology = (restored_topology.clone())
+            .unwrap_or_else(|| WorldTopology::from_definition(&plan.definition).into());
+        if placements.len() != world_topology.regions.len() {
+            let max_fast_count = context.config.tuning.max_fast_region_count;
+            placements = place_new_world(
+                view,
+                &sets,
+                &plan.definition,
+                &world_topology,
+                max_fast_count,
+            );
         }
         Ok(DirectoryCommand::CreateWorld {
             plan: plan.clone(),

@@ -10,7 +10,6 @@ mod evacuation;
 mod initial;
 mod isolation;
 mod leaders;
-#[allow(dead_code, reason = "the directory calls it from the next commit")]
 mod new_world;
 mod packing;
 mod planner;
@@ -23,7 +22,6 @@ mod topology;
 pub(super) use balance::HIGH_LOAD;
 pub(super) use demand::Demand;
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
-#[allow(unused_imports, reason = "the directory calls it from the next commit")]
 pub(super) use new_world::place_new_world;
 pub(super) use planner::{Availability, Planner, RegionLoad};
 pub(super) use repair::{Repair, RepairLimits};
