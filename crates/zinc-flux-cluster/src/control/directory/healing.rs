@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::directives::MoveTracker;
@@ -166,6 +166,12 @@ impl Healer {
         rack_count: usize,
         moves: &mut MoveTracker,
     ) -> Vec<Repair> {
+        // A round visits every group, and usually no node has failed.
+        let failed_nodes = FxHashSet::from_iter(view.members.keys().copied().filter(|&node| {
+            is_rejected(view, observations, node)
+                || has_failed_disk(observations, node)
+                || self.is_dead(observations, node, Duration::ZERO)
+        }));
         let groups = view
             .iter_groups()
             .filter(|&(group, _)| is_created(view, group));
@@ -177,7 +183,10 @@ impl Healer {
                     .filter(|nodes| nodes.iter().all(|node| view.members.contains_key(node)));
             let nodes = voter_nodes.as_ref().unwrap_or(placement);
             let mut lost_nodes = nodes.clone();
-            lost_nodes.retain(|node| self.is_lost(view, observations, group, leader, *node));
+            lost_nodes.retain(|node| {
+                failed_nodes.contains(node)
+                    && self.is_lost(view, observations, group, leader, *node)
+            });
             let is_due = voter_nodes.is_some()
                 || !lost_nodes.is_empty()
                 || nodes.len() < REPLICA_COUNT
@@ -238,4 +247,34 @@ pub(super) fn accepts_leadership(observations: &Observations, node: NodeId) -> b
     observations
         .get_live_report(node)
         .is_some_and(|report| report.accepts_leadership)
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::RegionId;
+
+    use super::*;
+    use crate::message::RegionPlacement;
+
+    #[test]
+    fn replacement_waits_as_long_as_a_copy_of_the_state() {
+        for (region_mib, expected_timeout_s) in [(1, 2), (80, 5), (4096, 30)] {
+            let (node, mut view) = (NodeId(0), ClusterView::default());
+            let placement = RegionPlacement {
+                nodes: [node][..].into(),
+                ..RegionPlacement::default()
+            };
+            (view.regions).extend([0, 1].map(|id| (RegionId(id), placement.clone())));
+            let mut load = RegionLoad::default();
+            load.demand.state_bytes = f64::from(region_mib) * f64::from(1 << 20);
+            let (mut healer, mut observations) =
+                (Healer::new(Duration::ZERO), Observations::default());
+            healer.record_sizes(&view, &[load; 2]);
+            let timeout_s = (0..60).find(|&silence_s| {
+                observations.now = Duration::from_secs(silence_s);
+                healer.is_dead(&observations, node, healer.get_copy_duration(node))
+            });
+            assert_eq!(timeout_s, Some(expected_timeout_s));
+        }
+    }
 }

@@ -102,6 +102,10 @@ impl Planner<'_> {
         let topology = &self.topology;
         let limits_share = limits.awaits_nodes && survivors.len() == REPLICA_COUNT;
         let mut candidates = limits.substitutes.clone();
+        if limits.rack_count == REPLICA_COUNT {
+            // While a lost rack is awaited, this leaves nothing to sort.
+            candidates.retain(|&node| !topology.shares_rack(node, survivors));
+        }
         if limits_share {
             self.retain_below_share(&mut candidates);
         }
@@ -130,6 +134,9 @@ impl Planner<'_> {
 
     /// Orders `candidates` by their health, their replicas and then those of their machine.
     fn sort_by_preference(&self, candidates: &mut [NodeId]) {
+        if candidates.is_empty() {
+            return;
+        }
         let get_machine = |node| self.topology.get_domain(node).machine_index;
         let mut machine_counts = vec![0; self.topology.get_index_limit()];
         for (&node, load) in &self.nodes {

@@ -132,3 +132,38 @@ fn registry_shards_have_distinct_replica_sets() {
         (2, 2)
     );
 }
+
+#[test]
+fn a_brief_outage_of_a_rack_puts_no_two_replicas_in_one() {
+    let mut cluster = start_world(9, 18);
+    let rack_nodes = [1, 4, 7];
+    rack_nodes
+        .into_iter()
+        .for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(8));
+    assert_eq!(count_groups_sharing_racks(&mut cluster), 0);
+    rack_nodes
+        .into_iter()
+        .for_each(|node| cluster.start_node(node));
+    for _ in 0..10 {
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(count_groups_sharing_racks(&mut cluster), 0);
+    }
+}
+
+#[test]
+fn the_first_node_of_a_returning_rack_gets_every_group_only_after_30_s() {
+    let mut cluster = start_world(12, 48);
+    [1, 4, 7, 10]
+        .into_iter()
+        .for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(45));
+    cluster.start_node(1);
+    cluster.run_for(Duration::from_secs(20));
+    let replica_count = cluster.get_core(1).get_region_ids().len();
+    assert!(
+        (12..=24).contains(&replica_count),
+        "replica_count {replica_count}"
+    );
+    cluster.wait_until(20, |cluster| count_groups_sharing_racks(cluster) == 0);
+}
