@@ -53,12 +53,18 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
     } else {
         "; its creation is incomplete"
     };
+    let zone_line = match status.tolerates_zone_loss {
+        Some(true) => "Zones:       the loss of any one rack is tolerated\n",
+        Some(false) => "Zones:       the loss of a rack is NOT tolerated now\n",
+        None => "",
+    };
     let directory = &status.directory;
     print_line(format!(
         "World:       \"{}\", ID {}{creation_notice}\n\
          Quantities:  {}\n\
          Regions:     {} ({})\n\
          Directory:   leader {}, replicas {}\n\
+         {zone_line}\
          Last audit:  {}\n",
         escape_control_characters(&world.name),
         world.id,

@@ -15,7 +15,7 @@ use super::placement::is_same_node_set;
 use super::replica::{log_refusal, summarize_replica};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
-use crate::message::peer::Directive;
+use crate::message::peer::{Directive, PeerRequest};
 use crate::message::{ReplicaNodes, is_region_group};
 
 const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
@@ -55,6 +55,7 @@ impl DirectiveExecutor {
     /// Queues the handovers and replaces the queue of membership changes.
     pub fn replace_directives(&mut self, context: &mut Context, directives: Vec<Directive>) {
         self.queued_changes.clear();
+        probe_targets(context, &directives);
         for directive in directives {
             match directive {
                 Directive::SetNodes(group, nodes) => {
@@ -151,4 +152,21 @@ fn find_successor(context: &Context, group: GroupId, nodes: &[NodeId]) -> Option
                 .get_successor_index(group, node)
                 .is_some()
     })
+}
+
+/// Sends each new target a request that needs no sync. A target gets no heartbeats before it is a
+/// learner, so the directory would otherwise take one with a slow disk for unreachable.
+fn probe_targets(context: &mut Context, directives: &[Directive]) {
+    let mut targets = BTreeMap::new();
+    for directive in directives {
+        if let Directive::SetNodes(group, nodes) = directive {
+            targets.extend(nodes.iter().map(|&node| (node, *group)));
+        }
+    }
+    targets.remove(&context.config.node_id);
+    for (node, group) in targets {
+        if !context.replication.shares_group_with(node) {
+            context.send_notification(node, PeerRequest::ProbeReplica(group));
+        }
+    }
 }

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
@@ -97,4 +99,15 @@ fn repeated_announced_restarts_are_no_crash_loop() {
         cluster.run_for(Duration::from_secs(2));
     }
     assert_eq!(count_placements(&mut cluster, 0, 1), placement_count);
+}
+
+#[test]
+fn a_target_with_a_slow_disk_does_not_count_as_unreachable() {
+    let mut cluster = start_world(9, 9);
+    let (region, nodes) = (RegionId(4), [4, 5, 7].map(NodeId).to_vec());
+    cluster.nodes[7].sync_latency = Duration::from_secs(6);
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    cluster.run_for(Duration::from_secs(20));
+    let target_nodes = cluster.get_status(0).regions[4].group.target_nodes.clone();
+    assert_eq!(target_nodes[..], [4, 5, 7].map(NodeId));
 }
