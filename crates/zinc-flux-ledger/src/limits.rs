@@ -90,7 +90,7 @@ pub const MAX_OUTCOME_BYTES: usize = 16 << 20;
 /// Idempotency keys that a region retains regardless of their age.
 pub const MIN_KEY_COUNT: usize = 4096;
 /// Bytes of retained keys and results, without read values, from which a region refuses new keys.
-/// A command without a refusal or an output takes 17 bytes.
+/// A command without a refusal or an output takes 17 bytes, or 4 if its key follows the previous one.
 pub const MAX_KEY_TABLE_BYTES: usize = 128 << 20;
 /// Bytes of retained values of `Get` operations, from which a region refuses further ones.
 pub const MAX_READ_RESULT_BYTES: usize = 64 << 20;
