@@ -24,3 +24,5 @@ so the reports equal those of a region that 0.2.0 added again, which must not be
 
 The same holds after the first recovery if a restore may have followed the inheritance, and the replica has executed a step. Deleting it was tried, and was
 [N551](bug-N551-recovery-deletes-region-added-after-restore.md). `removal_of_a_recovered_region_with_a_step_is_recorded_after_a_restore` is expected to fail.
+
+**Closed in 0.4.0.** No outdated replica is recovered any more, and a salvage drops one whose ID an heir lists. `salvage::schedules::topology::outdated_replica_of_a_removed_region_is_no_second_copy` runs the schedules with a removal of this release. An heir of format 2 lists only its recent inheritances; a salvage that keeps an earlier region for that reason names it as at risk.

@@ -33,3 +33,5 @@ stops between the seal and its first record.
 | The heir accepts only a payload that is still current | Cannot work. With stalled disks, it has executed `Inherit` before the recovery begins |
 | `region recover` is refused during `Inherit` | Not built. If the heir has inherited and the directory's leader changes, the removal needs the payload again, so neither could ever finish |
 | The recovered region asks the directory before it serves | Not built. Every lossy recovery would need the directory, which may have discarded the removal too |
+
+**Closed in 0.4.0.** A region that loses its seal has lost its quorum, so it stays down, and the seal records are no longer written. `salvage::schedules::topology::region_that_loses_its_seal_exists_once` runs the schedules.

@@ -24,3 +24,5 @@ replicas, both attempts now arrive, like any discarded command that is repeated 
 that still has it in its outbox applies it instead, possibly again. No bounded set of receipts can decide this for a survivor of any age.
 `receipts::uncommitted_delivery_arrives_although_its_receipt_has_been_dropped` and
 `receipts::restore_repeats_no_recovered_delivery_whose_receipt_has_been_dropped` are expected to fail.
+
+**Closed in 0.4.0.** A salvage releases every applied delivery before the restore, so none arrives twice. One that is older than the receipts still counts as applied, but only after an accepted loss, and the salvage logs its units. The two expected failures in `receipts::` now assert both, and `salvage::schedules::regions::uncommitted_delivery_of_a_survivor_arrives_once` runs the schedules.

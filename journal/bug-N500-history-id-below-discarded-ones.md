@@ -21,7 +21,9 @@ A first fix only derived the 64-bit ID from the latest skip. It still lost trans
 
 **Cost.** Up to 9 more bytes per receipt, pending delivery and batch, in encodings that no release has. Each lossy recovery or restore of a sender permits 32 further receipts.
 
-**Open.** An undetected rollback, which takes two bad disks or [N50](../README.md#known-issues), can still lose new deliveries if it discards over 32 leaders and a leader's clock was ahead.
+**Open.** An undetected rollback, which takes two bad disks or [N50](bug-N50-disk-from-before-recovery.md), can still lose new deliveries if it discards over 32 leaders and a leader's clock was ahead.
 No bounded receiver can exclude that. The rolled back leader has the state of the first discarded one, and can read the same clock, so their IDs differ only in random bits.
 Repeated rollbacks create any number of such IDs. The receiver must ignore a late batch of each, so it either stores them all, or covers some that it has not seen.
 `receipts::new_delivery_arrives_after_an_undetected_rollback_of_many_leaders_with_wrong_clocks` is expected to fail.
+
+**Closed in 0.4.0.** Without N50, an undetected rollback takes two faulty disks of one group. The audit then fails, a salvage logs the difference, and deliveries arrive in its successor. The expected failure in `receipts::` now asserts that, and `salvage::schedules::regions::deliveries_arrive_after_the_loss_of_many_leaders_with_wrong_clocks` runs the schedules.

@@ -11,3 +11,5 @@ after 30 s completed it, and lost nothing.
 because the heir may hold the earlier contents, and the commands since the recovery are then deleted. A repeated removal first makes the heir exclude those contents.
 
 **Test.** `outdated_payloads::region_is_sealed_again_if_every_node_with_its_record_is_stopped` is expected to fail.
+
+**Closed in 0.4.0.** `status` asks for a salvage, which keeps the region and lists the removal to repeat. See [N278](bug-N278-removal-delivers-outdated-payload.md) for the schedules.

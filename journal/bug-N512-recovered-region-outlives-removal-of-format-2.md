@@ -20,3 +20,5 @@ lossy recovery, as it is against one without a leader.
 While the heir's nodes are stopped, no running node knows of the removal. They equal those of a world without it, in which the region must serve, so no fix is possible.
 Once it has served, there are two diverged copies. Keeping both was the rule before this fix, and is this bug.
 That proof does not cover an heir that runs while the directory is not yet recovered. `region recover` could ask it; we have not tried that. Recovering the directory first avoids the case.
+
+**Closed in 0.4.0.** The region cannot serve again, because it is never continued without its quorum. See [N277](bug-N277-outdated-replica-duplicates-removed-region.md) for the schedules.

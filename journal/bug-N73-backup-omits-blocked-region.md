@@ -30,3 +30,5 @@ A forgotten node that is lost needs `node remove` like any other member.
 **Open.** If only the directory's lost nodes have seen the region's nodes join, and those are silent, backups omit the region until one returns, and an addition
 that takes its ID meanwhile deletes it. `discarded_addition_that_no_other_node_has_seen_blocks_backups` is expected to fail. Every reachable disk then equals that of a cluster
 which those nodes never joined, so no rule in the nodes can wait for them. A plain audit has only the known regions, also while the directory waits for a node.
+
+**Closed in 0.4.0.** The directory is never continued without its quorum. A salvage needs `--accept-data-loss`, and names the directory and the unread nodes. `salvage::schedules::topology::lost_addition_on_silent_nodes_is_named` runs the schedules.

@@ -22,7 +22,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: { severity: critical, job: zinc-flux }
-            exp_annotations: { summary: "2 links await reconciliation" }
+            exp_annotations: { summary: "2 links are halted; run zinc-flux salvage" }
 
   - interval: 1m
     input_series:

@@ -10,7 +10,7 @@ groups:
       - alert: ZincFluxLinkHalted
         expr: max by (job) (zinc_flux_cluster_halted_links) > 0
         labels: { severity: critical }
-        annotations: { summary: "{{ $value }} links await reconciliation" }
+        annotations: { summary: "{{ $value }} links are halted; run zinc-flux salvage" }
 
       - alert: ZincFluxRegionBlocked
         expr: max by (job) (zinc_flux_cluster_blocked_regions) > 0

@@ -299,7 +299,7 @@ pub struct DegradedLink {
     pub peer: u32,
     /// The quantities whose outflow is at the escrow bound.
     pub throttled_quantities: Vec<String>,
-    /// Whether the border is halted until an operator reconciles it.
+    /// Whether the border is halted, which only a salvage ends.
     pub is_halted: bool,
     /// The cause, for operators. It names a cell or account that would overflow.
     pub cause: String,

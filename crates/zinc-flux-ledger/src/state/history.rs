@@ -5,12 +5,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::HistoryId;
-use crate::codec::FORMAT_VERSION;
-use crate::record::{Event, write_event};
 use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
@@ -120,20 +117,8 @@ impl RegionState {
         (self.deliveries.history_id.max(min_id)).saturating_add(increment.into())
     }
 
-    /// Returns the record that a lossy recovery from this committed state must append to the log. It
-    /// makes the next leader renumber the entries between this state and the record.
-    pub fn build_recovery_record(&self) -> Bytes {
-        let position = HistoryPosition {
-            sequence: self.command_count,
-            state_version: self.accounts.state_version,
-        };
-        let mut record = vec![FORMAT_VERSION];
-        write_event(&Event::SetTailStart(position), &mut record);
-        record.into()
-    }
-
     /// Makes the next leader renumber the commands and state entries of the records after this state.
-    pub(crate) fn mark_tail_start(&mut self) {
+    pub fn mark_tail_start(&mut self) {
         self.set_tail_start(HistoryPosition {
             sequence: self.command_count,
             state_version: self.accounts.state_version,

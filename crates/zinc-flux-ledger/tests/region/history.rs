@@ -32,10 +32,9 @@ pub fn continue_from(state: &RegionState, is_restore: bool, context: HistoryCont
     region
 }
 
-/// Continues from `state` after a lossy recovery with `record`, whose first leader fails before its first commit.
-fn recover_from(state: &RegionState, record: &[u8]) -> Region {
-    let mut state = state.clone();
-    (state.apply_record(state.get_applied_index() + 1, record)).unwrap();
+/// Continues from `state` with a marked tail, after a first leader that fails before its first commit.
+fn recover_from(state: &RegionState) -> Region {
+    let state = state.clone();
     let mut region = Region::new(state.clone(), LedgerConfig::default());
     assert!(
         (region
@@ -130,10 +129,10 @@ fn the_feed_names_the_skipped_range_and_known_keys_stay_known() {
 #[test]
 fn a_recovery_renumbers_the_tail_that_it_commits() {
     let mut region = Region::new(create_backup(), LedgerConfig::default());
-    let record = region.state.build_recovery_record();
+    region.state.mark_tail_start();
     let tail = write_entries(&mut region, 1..3);
     let previous_page = region.state.read_feed(0, 100);
-    let mut region = recover_from(&region.state, &record);
+    let mut region = recover_from(&region.state);
 
     let stale_put = build_command(3, &[put_entry("sword", b"gold", Some(tail[1][1]))]);
     let reply = region
@@ -159,10 +158,10 @@ fn a_recovery_renumbers_the_tail_that_it_commits() {
 #[test]
 fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries() {
     let mut world = World::create_pair();
-    let record = world.regions[0].state.build_recovery_record();
+    world.regions[0].state.mark_tail_start();
     let [_, version] = write_entries(&mut world.regions[0], 0..1)[0];
     (world.regions[0].commit_command(&[carry_player(1)])).unwrap();
-    world.regions[0] = recover_from(&world.regions[0].state, &record);
+    world.regions[0] = recover_from(&world.regions[0].state);
     world.drain_escrow();
     assert_versions_are_skipped(&mut world.regions[1], version);
 }
@@ -170,10 +169,10 @@ fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries() {
 #[test]
 fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_delivers() {
     let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
-    let record = survivor.state.build_recovery_record();
+    survivor.state.mark_tail_start();
     let [_, version] = write_entries(&mut survivor, 0..1)[0];
     carry_with_entry(&mut survivor, "shield");
-    let batch = build_first_batch(&recover_from(&survivor.state, &record));
+    let batch = build_first_batch(&recover_from(&survivor.state));
     receiver.get_leader().receive_deliveries(&batch);
     assert_versions_are_skipped(&mut receiver, version);
 }
@@ -301,11 +300,11 @@ fn a_discarded_receipt_covers_no_delivery_after_a_second_recovery() {
 fn a_discarded_receipt_covers_no_delivery_of_the_tail() {
     let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
     write_entries(&mut survivor, 0..1);
-    let record = survivor.state.build_recovery_record();
     let mut discarded = continue_from(&survivor.state, false, CONTEXT);
+    survivor.state.mark_tail_start();
     carry_with_entry(&mut discarded, "axe");
     carry_with_entry(&mut survivor, "shield");
-    for sender in [discarded, recover_from(&survivor.state, &record)] {
+    for sender in [discarded, recover_from(&survivor.state)] {
         (receiver.get_leader()).receive_deliveries(&build_first_batch(&sender));
         receiver.commit_all();
     }

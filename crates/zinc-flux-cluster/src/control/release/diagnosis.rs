@@ -57,7 +57,8 @@ pub(in crate::control) fn diagnose_group(
     if quorums.can_elect_on(&list_nodes(|replica| replica.can_vote)) {
         return Diagnosis::HasQuorum;
     }
-    if newest.is_stranded {
+    // `newest` may be a learner that has copied the only voter's log.
+    if newest.voter_replicas.len() == 1 && voters.iter().any(|(_, replica)| replica.is_stranded) {
         return Diagnosis::MayLackCommits("a recovery of an earlier release has left one voter");
     }
     let survivors = list_nodes(|_| true);

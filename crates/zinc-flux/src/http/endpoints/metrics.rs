@@ -224,7 +224,7 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
             ),
             (
                 "cluster_halted_links",
-                "Links that await reconciliation",
+                "Links that are halted until a salvage",
                 count_links(|link| link.is_halted),
             ),
         ],

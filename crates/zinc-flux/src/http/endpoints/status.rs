@@ -233,7 +233,8 @@ fn encode_link(registry: Registry<'_>, link: &zinc_flux_cluster::DegradedLink) -
         .map(|&quantity| registry.get_label(quantity))
         .collect();
     let cause = if link.is_halted {
-        "halted until `zinc-flux link reconcile` resumes it".to_owned()
+        "halted, because one of its regions has lost commits; run `zinc-flux salvage --dry-run`"
+            .to_owned()
     } else if let Some(refusal) = &link.credit_refusal {
         format!(
             "inbound transfers stay in escrow: {}",
