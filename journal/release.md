@@ -13,9 +13,9 @@ operator when every machine runs.
 
 | Option | Result |
 |---|---|
-| Only the survivors' voters | The model loses a commit in 15 steps |
+| Only the survivors' voters | The model loses a commit in 16 steps |
 | Every member | Safe if the list of members is current. One dead machine anywhere blocks every release, and a large cluster always has one |
-| The directory's current placement | The model loses a commit in 16 steps: the placement returns to A, B, C while the group stays on D |
+| The directory's current placement | The model loses a commit in 17 steps: the placement returns to A, B, C while the group stays on D |
 | The placement and the sources of unfinished moves | Not built. They are cleared on a leader's report, which may be stale, and omit the replacement of one node |
 | The placement's version in the group's log, to fence old directives | Not built. It needs a new stored field and a commit per move |
 | **Every node that the group was ever placed on** | Safe in the model. It costs a few bytes per group, and only a former node can block a release |
@@ -47,6 +47,11 @@ voter under its old ID, as it always did if it had kept running. The group's own
 
 An automatic release turns two faulty disks from a blocked group into a silent loss. It therefore refuses what it can see: a survivor whose log was
 truncated at a corruption in this start, and one that lacks an entry which a learner has applied.
+
+## On real processes
+
+Zirconia on 200 nodes: all were killed at once, and the disk of node 0, a voter of the directory, was emptied. Without an operator, its regions served after 14.9 s,
+against at most 13.9 s for the others, and every check passed. That is one run of a development build on 12 cores with a shared disk, where the 200 starts dominate.
 
 ## Stored recoveries
 
