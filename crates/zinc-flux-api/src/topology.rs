@@ -150,6 +150,9 @@ pub struct InheritedAccess {
     pub tokens: Vec<InheritedToken>,
     /// The draining and the removed nodes. An active one joins when it starts.
     pub nodes: Vec<InheritedNode>,
+    /// The results of administrative requests, as the salvage has encoded them.
+    #[serde(default)]
+    pub request_results: crate::StateValue,
 }
 
 /// A token without its secret.

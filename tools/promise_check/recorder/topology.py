@@ -87,12 +87,26 @@ class TopologyClient(AccountClient):
     def _get_json(self, path: str) -> JsonObject:
         return require_success(retry_request(partial(self._session.send_request, path)), path)
 
-    def _change_topology(self, change: JsonObject) -> None:
+    def _change_topology(self, change: JsonObject, is_repeated: bool = False) -> None:
         send = partial(
             self._session.send_request, f"/v1/topology/changes?key={generate_key()}", change
         )
-        path = f"/v1/topology/changes/{require_success(retry_request(send), change)['version']}"
-        wait_until(lambda: self._get_json(path)["is_complete"], f"the change {change}")
+        response = retry_request(send)
+
+        def is_complete() -> bool:
+            nonlocal response
+            if response.status == 200:
+                path = f"/v1/topology/changes/{response.body['version']}"
+                response = retry_request(partial(self._session.send_request, path))
+            if response.status == 409 and "a salvage has interrupted" in response.body["detail"]:
+                self._change_topology(change, is_repeated=True)
+                return True
+            # A salvage removes a border whose removal has reached one end.
+            if is_repeated and response.status == 404 and "remove_border" in change:
+                return True
+            return bool(require_success(response, change)["is_complete"])
+
+        wait_until(is_complete, f"the change {change}")
 
 
 def require_success(response: Response, request: object) -> JsonObject:

@@ -98,6 +98,8 @@ pub struct InheritedAccess {
     pub tokens: Vec<TokenRecord>,
     /// The draining and the removed members. An active one joins when it starts.
     pub members: BTreeMap<NodeId, Member>,
+    /// The results of administrative requests by key, in the directory's encoding; empty for none.
+    pub request_results: Vec<u8>,
 }
 
 /// What a node declares about itself.

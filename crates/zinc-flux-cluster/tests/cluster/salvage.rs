@@ -14,7 +14,7 @@ use zinc_flux_cluster::control::salvage::{
 use zinc_flux_cluster::control::{ControlRequest, MemberState, TokenRecord, TopologyChange};
 use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request, Response};
 use zinc_flux_ledger::salvage::AdjustmentCause;
-use zinc_flux_ledger::{Account, AccountId, RegionId};
+use zinc_flux_ledger::{Account, AccountId, CommandKey, RegionId};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::harness::{ORE, TestCluster};
@@ -135,6 +135,9 @@ fn running_world_loses_nothing_and_keeps_tokens_and_keys() {
             scopes: vec!["command".to_owned()],
         };
         (cluster.execute_control(0, ControlRequest::CreateToken(token.clone()))).unwrap();
+        let revocation = ControlRequest::RevokeToken("later".to_owned());
+        let revocation = ControlRequest::Keyed(CommandKey::new(1, 1), revocation.into());
+        let revocation_result = cluster.execute_control(0, revocation.clone()).map(drop);
         let command = cluster.build_command(1, mine_ore(5));
         let reply = cluster.execute_command(REGION_0, &command);
         cluster.execute_operation(REGION_0, carry_player(REGION_1));
@@ -149,7 +152,22 @@ fn running_world_loses_nothing_and_keeps_tokens_and_keys() {
         );
         let (region, account) = successor.find_account(PLAYER).unwrap();
         assert_eq!((region, account.get_balance(ORE)), (REGION_1, 5));
-        assert_eq!(successor.get_core(0).get_cluster_view().tokens, [token]);
+        assert_eq!(
+            successor.get_core(0).get_cluster_view().tokens,
+            std::slice::from_ref(&token)
+        );
+
+        let later_token = TokenRecord {
+            name: "later".to_owned(),
+            secret_hash: [8; 32],
+            ..token
+        };
+        (successor.execute_control(0, ControlRequest::CreateToken(later_token))).unwrap();
+        assert_eq!(
+            successor.execute_control(0, revocation).map(drop),
+            revocation_result
+        );
+        assert_eq!(successor.get_core(0).get_cluster_view().tokens.len(), 2);
     }
 }
 
@@ -434,9 +452,13 @@ fn change_that_is_interrupted_at_any_moment_loses_nothing() {
     };
     for (change, changed_count) in [(addition, 4), (removal, 2)] {
         let mut outcomes = BTreeMap::new();
+        let request = ControlRequest::ChangeTopology {
+            key: 1,
+            change: change.into(),
+        };
         for delay_ms in (0..150).step_by(6) {
             let mut cluster = TestCluster::with_world(3, 3, 60.0);
-            cluster.begin_change(change.clone());
+            cluster.submit_request(0, Request::Control(request.clone()));
             cluster.run_for(Duration::from_millis(delay_ms));
             let world = cluster.salvage_world(false);
             let world = world.unwrap_or_else(|error| panic!("delay_ms {delay_ms}: {error:?}"));
@@ -452,9 +474,17 @@ fn change_that_is_interrupted_at_any_moment_loses_nothing() {
             outcomes.insert((is_complete, is_listed), world);
         }
         assert!(outcomes.contains_key(&(true, false)) && outcomes.contains_key(&(false, true)));
-        outcomes
-            .values()
-            .for_each(|world| drop(TestCluster::restore_salvage(world)));
+        // A retry gets the outcome of its key, or executes if the directory had not accepted it.
+        for ((_, is_listed), world) in &outcomes {
+            let result = TestCluster::restore_salvage(world).execute_control(0, request.clone());
+            match result {
+                Ok(_) => assert!(!is_listed),
+                Err(error) => assert!(
+                    *is_listed && error.to_string().contains("a salvage has interrupted"),
+                    "{error}"
+                ),
+            }
+        }
     }
 }
 

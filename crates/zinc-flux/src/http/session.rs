@@ -289,11 +289,23 @@ impl Session {
         translate(self.get_registry())
     }
 
-    /// Reads the view from the directory. Call it before denying a region or a quantity.
-    pub async fn refresh_view(&mut self) -> ApiResult<()> {
+    /// Reads the view from the directory.
+    pub async fn read_view(&mut self) -> ApiResult<()> {
         let response = self.call_control(ControlRequest::RefreshView).await?;
         expect_response!(ControlResponse::View(view) = response);
         self.view = view;
+        Ok(())
+    }
+
+    /// Reads a view that has a world. Call it before denying a region or a quantity.
+    pub async fn refresh_view(&mut self) -> ApiResult<()> {
+        self.read_view().await?;
+        // A client of a salvaged world can arrive before the restore, and retry an executed command.
+        if self.view.world.is_none() {
+            return Err(ApiError::from_unavailable(
+                "the nodes have no world; `zinc-flux init` or `restore` creates it",
+            ));
+        }
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ mod quantities;
 mod reads;
 mod region_meter;
 mod request_keys;
+mod request_results;
 mod scheduler;
 mod service;
 mod shard_attempts;
@@ -36,6 +37,7 @@ use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
 use leader::DirectoryLeader;
 use reads::{ReadKind, UnconfirmedReads};
+pub(super) use request_results::RequestResults;
 pub(super) use state::DirectoryState;
 
 #[derive(Default)]
@@ -102,10 +104,10 @@ impl Directory {
                     AnyControlRequest::Peer(PeerRequest::PlaceWorld(input)) => input.access.clone(),
                     _ => None,
                 };
-                if let Some(access) = &access {
-                    self.state.propose_inherited_tokens(context, access);
-                }
+                let inheritance =
+                    (access.as_ref()).map(|access| self.state.propose_inheritance(context, access));
                 let outcome = match request {
+                    _ if let Some(Err(error)) = inheritance => Err(error),
                     AnyControlRequest::Peer(PeerRequest::ListHolders(group)) => {
                         leader.list_holders(context.now.monotonic, &self.state, group)
                     }

@@ -41,7 +41,7 @@ impl RequestKey {
 
 type ChangeResult = Result<(), ControlError>;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RequestKeys {
     /// The checksum and the result of each key.
     results: BTreeMap<CommandKey, (Option<u32>, ChangeResult)>,
@@ -95,6 +95,12 @@ impl RequestKeys {
             self.watermark = self.results.pop_first().map(|(key, _)| key);
         }
         result
+    }
+
+    pub fn evict_older_half(&mut self) {
+        for _ in 0..self.results.len().div_ceil(2) {
+            self.watermark = self.results.pop_first().map(|(key, _)| key);
+        }
     }
 }
 

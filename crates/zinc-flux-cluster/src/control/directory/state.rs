@@ -129,6 +129,8 @@ pub(super) enum DirectoryCommand {
     /// Adds the draining and removed members of a salvaged world, once its creation has begun.
     InheritMembers(std::collections::BTreeMap<NodeId, Member>),
     SetCheckpointMode(String, CheckpointMode),
+    /// Sets the results of a salvaged world's requests, unless the world's creation has begun.
+    InheritResults(super::RequestResults),
 }
 
 impl DirectoryCommand {
@@ -222,6 +224,7 @@ impl DirectoryState {
             }
             DirectoryCommand::ConfirmLeadership => {}
             DirectoryCommand::InheritTokens(tokens) => self.inherit_tokens(version, tokens),
+            DirectoryCommand::InheritResults(results) => self.inherit_results(results),
             DirectoryCommand::InheritMembers(members) => self.inherit_members(version, members),
             DirectoryCommand::BeginTerm => self.view.mark_changed(PageKey::Header, version),
             DirectoryCommand::RegisterNode(node, descriptor) => {

@@ -1,7 +1,7 @@
 //! What the directory gives to a salvage, and takes from it in the restored world.
 //!
-//! Invariant: the inherited tokens precede the world's creation in the log, so no node refuses one as
-//! unknown. The inherited members follow it, so no region is placed on a removed node.
+//! Invariant: the inherited tokens and results precede the world's creation in the log, so no node
+//! refuses a token as unknown or executes a key again. The inherited members follow it, so no region is placed on a removed node.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,9 @@ use super::{Directory, DirectoryState};
 use crate::context::Context;
 use crate::control::salvage::DirectorySummary;
 use crate::message::view_pages::PageKey;
-use crate::message::{InheritedAccess, Member, MemberState, TokenRecord};
+use crate::message::{
+    ControlError, InheritedAccess, Member, MemberState, TokenRecord, TopologyChange,
+};
 
 impl Directory {
     /// Returns whether a lossy recovery before `term` may have discarded changes that this replica lacks.
@@ -44,6 +46,13 @@ impl Directory {
             initial_totals: state.find_initial_totals(),
             pending_changes: (changes.map(|(version, change)| (version, change.to_string())))
                 .collect(),
+            pending_removals: (state.changes.iter_pending_changes())
+                .filter_map(|(version, change)| match change {
+                    TopologyChange::RemoveRegion { region, .. } => Some((version, *region)),
+                    _ => None,
+                })
+                .collect(),
+            request_results: state.collect_results(),
             additions: state.changes.list_pending_additions(&state.view),
             ..DirectorySummary::from_view(&state.view)
         })
@@ -52,13 +61,28 @@ impl Directory {
 
 impl DirectoryState {
     /// Call it on the leader before it plans the world's creation.
-    pub(super) fn propose_inherited_tokens(&self, context: &mut Context, access: &InheritedAccess) {
-        if self.plan.is_none() && self.view.tokens != access.tokens {
+    pub(super) fn propose_inheritance(
+        &self,
+        context: &mut Context,
+        access: &InheritedAccess,
+    ) -> Result<(), ControlError> {
+        if self.plan.is_some() {
+            return Ok(());
+        }
+        let bytes = &access.request_results;
+        if !bytes.is_empty() && self.collect_results().encode(&[]) != *bytes {
+            let results = postcard::from_bytes(bytes).map_err(|error| {
+                ControlError::Invalid(format!("request_results is invalid: {error}"))
+            })?;
+            propose_command(context, &DirectoryCommand::InheritResults(results));
+        }
+        if self.view.tokens != access.tokens {
             propose_command(
                 context,
                 &DirectoryCommand::InheritTokens(access.tokens.clone()),
             );
         }
+        Ok(())
     }
 
     /// Call it on the leader after it has proposed the world's creation.

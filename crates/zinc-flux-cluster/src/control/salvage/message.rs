@@ -9,6 +9,7 @@ use zinc_flux_ledger::{RegionId, WorldId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
 
 use super::Freeze;
+use crate::control::directory::RequestResults;
 use crate::message::{ClusterView, Member, NodeDescriptor, TokenRecord, WorldSummary};
 
 /// A request to one node. Each is idempotent.
@@ -119,6 +120,9 @@ pub(in crate::control) struct DirectorySummary {
     pub initial_totals: Option<Vec<u128>>,
     /// The version and the description of each incomplete topology change.
     pub pending_changes: Vec<(u64, String)>,
+    /// The version and the region of each incomplete removal.
+    pub pending_removals: Vec<(u64, RegionId)>,
+    pub request_results: RequestResults,
     pub additions: Vec<PendingAddition>,
 }
 
@@ -136,6 +140,8 @@ impl DirectorySummary {
             topology: WorldTopology::default(),
             initial_totals: None,
             pending_changes: Vec::new(),
+            pending_removals: Vec::new(),
+            request_results: RequestResults::default(),
             additions: Vec::new(),
         }
     }
@@ -147,6 +153,8 @@ impl DirectorySummary {
             topology: self.topology,
             initial_totals: self.initial_totals,
             pending_changes: self.pending_changes,
+            pending_removals: self.pending_removals,
+            request_results: self.request_results,
             additions: self.additions,
             ..view
         }

@@ -51,7 +51,7 @@ pub struct Succession {
     pub seeds: BTreeMap<NodeId, String>,
     /// The number of nodes that a restore waits for.
     pub node_count: u32,
-    /// The tokens, and the members that are not active.
+    /// The tokens, the members that are not active, and the results of administrative requests.
     pub access: InheritedAccess,
 }
 
@@ -150,13 +150,20 @@ pub(super) fn build_world(
         .iter()
         .map(|quantity| quantity.name.clone()))
     .collect();
+    let mut completed_versions = cut.completed_additions;
+    let removals = directory.pending_removals.iter();
+    completed_versions.extend(
+        removals
+            .filter(|(_, region)| !cut.states.contains_key(region))
+            .map(|(version, _)| version),
+    );
     report.interrupted_changes = directory.pending_changes.clone();
-    (report.interrupted_changes).retain(|(version, _)| !cut.completed_additions.contains(version));
+    (report.interrupted_changes).retain(|(version, _)| !completed_versions.contains(version));
     Ok(SalvagedWorld {
         definition,
         topology: cut.topology,
         states: cut.states,
-        succession: plan_succession(surveys, directory),
+        succession: plan_succession(surveys, directory, &completed_versions),
         report,
     })
 }
@@ -212,6 +219,7 @@ fn find_parameters(
 fn plan_succession(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
     directory: DirectorySummary,
+    completed_versions: &[u64],
 ) -> Succession {
     let mut members = directory.members;
     members.retain(|_, member| member.state != MemberState::Active);
@@ -230,6 +238,7 @@ fn plan_succession(
         node_count: nodes.len().max(min_node_count) as u32,
         access: InheritedAccess {
             tokens: directory.tokens,
+            request_results: directory.request_results.encode(completed_versions),
             members,
         },
     }

@@ -81,7 +81,7 @@ pub async fn list_tokens(
     Query(query): Query<TokenListQuery>,
 ) -> JsonResult<TokenList> {
     if query.is_linearizable {
-        session.refresh_view().await.map_err(|_| {
+        session.read_view().await.map_err(|_| {
             ApiError::from_unavailable("this node cannot read the tokens from the directory")
         })?;
     }

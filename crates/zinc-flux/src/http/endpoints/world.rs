@@ -120,6 +120,7 @@ fn decode_access(access: InheritedAccess) -> control::salvage::InheritedAccess {
     control::salvage::InheritedAccess {
         tokens: tokens.collect(),
         members: members.collect(),
+        request_results: access.request_results.0,
     }
 }
 

@@ -14,6 +14,7 @@ mod staging;
 mod state;
 
 pub(super) use coordinator::TopologyCoordinator;
+pub(super) use phases::ChangeKey;
 pub(super) use removal_check::{CheckResult, RemovalChecks};
 pub(super) use round::RoundInput;
 pub(super) use staging::{is_usable, validate_contents};

@@ -59,8 +59,8 @@ impl Attempt {
 }
 
 /// The idempotency key of a change, with a checksum that detects its use for a different change.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ChangeKey {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in super::super) struct ChangeKey {
     pub value: u128,
     checksum: u32,
 }

@@ -147,6 +147,35 @@ impl TopologyState {
         })
     }
 
+    /// Returns the result of each recent change, as if a salvage had interrupted the pending ones.
+    pub fn list_final_results(&self) -> VecDeque<(ChangeKey, ChangeProgress)> {
+        let interrupted_changes = self.pending_changes.iter().map(|(&version, pending)| {
+            let progress = ChangeProgress {
+                version,
+                pending_work: Some(format!(
+                    "a salvage has interrupted topology change {version}; request it again with a new key"
+                )),
+                skipped_accounts: pending.skipped_accounts.clone(),
+            };
+            (pending.key, progress)
+        });
+        (self
+            .complete_changes
+            .iter()
+            .cloned()
+            .chain(interrupted_changes))
+        .collect()
+    }
+
+    pub fn set_complete_changes(&mut self, changes: VecDeque<(ChangeKey, ChangeProgress)>) {
+        self.complete_changes = changes;
+        let excess_count = self
+            .complete_changes
+            .len()
+            .saturating_sub(MAX_COMPLETE_CHANGE_COUNT);
+        self.complete_changes.drain(..excess_count);
+    }
+
     /// Returns the result of the change with `version`, which must not be pending.
     pub(super) fn get_result(&self, version: u64) -> Result<ChangeProgress, ControlError> {
         let mut results = self.complete_changes.iter().map(|(_, progress)| progress);
