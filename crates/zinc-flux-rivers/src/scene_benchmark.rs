@@ -5,8 +5,8 @@
 use std::time::{Duration, Instant};
 
 use zinc_flux::{
-    CheckpointMode, LedgerConfig, LinkExchange, OpenTick, QuantityId, RegionContents,
-    RegionDefinition, RegionLeader, RegionState,
+    CheckpointMode, LedgerConfig, LinkExchange, OpenTick, RegionContents, RegionDefinition,
+    RegionLeader, RegionState,
 };
 
 use crate::host::{Borders, TickCells};
@@ -84,8 +84,7 @@ impl Region {
         costs.physics_time += seal_time - physics_time;
         self.leader = Some(leader);
 
-        let columns = (0..).map_while(|id| self.state.get_column(QuantityId(id)));
-        let count = columns.map(|column| column.get_checkpoint_count()).sum();
+        let count = self.state.count_checkpoints();
         let previous_count = std::mem::replace(&mut self.checkpoint_count, count);
         costs.checkpoint_tick_count += u32::from(count != previous_count);
         costs.record_bytes += record.len();

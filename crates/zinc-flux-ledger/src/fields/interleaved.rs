@@ -65,17 +65,22 @@ impl<'a> InterleavedWriter<'a> {
         let blocks = &chunk.as_chunks::<BLOCK_LENGTH>().0[..length.div_ceil(BLOCK_LENGTH)];
         let widths = &mut self.output[self.width_index..][..blocks.len()];
         self.width_index += blocks.len();
-        for (width, values) in widths.iter_mut().zip(chunk.chunks(BLOCK_LENGTH)) {
-            *width = measure_width(values) as u8;
+        // Reducing each block in one step would compile to gather instructions.
+        let mut block_bits = [Row::default(); CHUNK_LENGTH / BLOCK_LENGTH];
+        for (index, values) in chunk.as_chunks::<STREAM_COUNT>().0.iter().enumerate() {
+            let bits = &mut block_bits[index * STREAM_COUNT / BLOCK_LENGTH];
+            *bits = from_fn(|stream| bits[stream] | values[stream]);
         }
         let (mut open_row, mut bit_count, mut row_count) = (self.open_row, self.bit_count, 0);
-        for (block, &mut width) in blocks.iter().zip(widths) {
+        for ((block, bits), width) in blocks.iter().zip(&block_bits).zip(widths) {
+            *width = measure_width(bits) as u8;
+            let width = usize::from(*width);
             for values in block.as_chunks::<STREAM_COUNT>().0 {
                 let row: Row = from_fn(|stream| open_row[stream] | values[stream] << bit_count);
                 self.complete_rows[row_count] = row.map(u64::to_le_bytes);
                 let overflow = values.map(|value| value >> 1 >> (WORD_BITS - 1 - bit_count));
                 // A branch on the completion of the row would be unpredictable.
-                bit_count += usize::from(width);
+                bit_count += width;
                 let kept_bits = ((bit_count / WORD_BITS) as u64).wrapping_sub(1);
                 open_row = from_fn(|stream| row[stream] & kept_bits | overflow[stream]);
                 (row_count, bit_count) = (row_count + bit_count / WORD_BITS, bit_count % WORD_BITS);

@@ -1,4 +1,6 @@
 //! The loops over dense columns. All arithmetic wraps, and sums are exact for up to 2^31 values.
+//!
+//! The AVX-512 versions require VBMI2, because earlier processors lower their clock rate for them.
 
 use multiversion::multiversion;
 
@@ -76,7 +78,7 @@ pub(super) fn find_extremes(values: &[u64]) -> (u64, u64) {
 }
 
 /// Adds `amounts` to `values`, and returns the exact change of their sum.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512vbmi2+avx512vl+avx512dq", "x86_64+avx2"))]
 pub(super) fn add_values(values: &mut [u64], amounts: &[u64]) -> i128 {
     let (mut old_sum, mut new_sum) = (SplitSum::default(), SplitSum::default());
     for (value, &amount) in values.iter_mut().zip(amounts) {
@@ -104,7 +106,7 @@ impl Default for Summary {
 }
 
 /// Fills `differences` with `values - bases`, and replaces those `bases` with the `values`.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512vbmi2+avx512vl+avx512dq", "x86_64+avx2"))]
 pub(super) fn replace_bases(
     values: &[u64],
     bases: &mut [u64],
@@ -125,7 +127,7 @@ pub(super) fn replace_bases(
 
 /// Adds the changes of `amounts` to `values[first_cell..]`, and appends them to `log`. Returns their
 /// exact sum, or `None` if a value wrapped.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512vbmi2+avx512vl+avx512dq", "x86_64+avx2"))]
 pub(super) fn add_changes<T: Copy, F: Fn(T) -> Change + Copy>(
     values: &mut [u64],
     first_cell: usize,

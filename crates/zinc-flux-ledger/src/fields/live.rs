@@ -407,6 +407,12 @@ impl LiveField {
         self.pending.track_cover(cover.list_additions());
         write_cover_header(self.quantity, record);
         encode_sparse_cells(&cover.moves, record);
+        // Without checkpoints to empty it, a long list would be merged again for every cover.
+        if let (Pending::Moves(list), Column::Dense(values)) = (&self.pending, &self.values)
+            && list.is_long(values.len())
+        {
+            self.use_baseline(links);
+        }
         Some(())
     }
 

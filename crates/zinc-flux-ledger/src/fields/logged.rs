@@ -12,6 +12,7 @@ use super::column::Column;
 use super::cover::apply_cover;
 use super::encoding::{CellVector, get_max_sparse_count};
 use super::parallel::map_columns;
+use super::pending::get_max_quiet_count;
 use super::pool::Pool;
 use crate::codec::{DecodeError, PackedVector, Reader, check_field, write_value};
 use crate::sign::{Sign, adjust_total};
@@ -296,7 +297,14 @@ impl LoggedFields {
         links: &[Link],
     ) -> Result<(), RecordError> {
         let field = self.get_field_mut(quantity);
-        let change = Arc::make_mut(&mut field.values).add_vector(differences);
+        let values = Arc::make_mut(&mut field.values);
+        // Hashing this many cells in every few ticks costs more than the dense form's memory is worth.
+        let is_busy = differences.is_sparse()
+            && differences.count_values() > get_max_quiet_count(differences.get_cell_count());
+        if is_busy {
+            values.make_dense();
+        }
+        let change = values.add_vector(differences);
         field.settle(change, links)?;
         let encoding = &mut field.previous_differences;
         differences.as_bytes().clone_into(encoding);
@@ -305,7 +313,7 @@ impl LoggedFields {
         // A review may scan the column, so frequent small checkpoints share one.
         field.unreviewed_bytes += encoding.len();
         let max_bytes = get_max_sparse_count(differences.get_cell_count());
-        if !differences.is_sparse() || field.unreviewed_bytes >= max_bytes {
+        if !differences.is_sparse() || (!is_busy && field.unreviewed_bytes >= max_bytes) {
             field.unreviewed_bytes = 0;
             Arc::make_mut(&mut field.values).compact();
         }

@@ -23,6 +23,11 @@ fn get_max_small_count(cell_count: usize) -> usize {
     (cell_count / 32).clamp(16, 256)
 }
 
+/// Returns the most changed cells for which frequent updates of a sparse form pay.
+pub(super) fn get_max_quiet_count(cell_count: usize) -> usize {
+    (cell_count / 64).max(256)
+}
+
 /// Returns the most moves that a list holds, which take half a column's memory.
 fn get_max_move_count(cell_count: usize) -> usize {
     (cell_count / 4).max(64)
@@ -65,6 +70,11 @@ impl MoveList {
         }
         self.moves.len() <= max_count
             || (self.moves.len() - previous_count <= max_count && self.merge_moves(cell_count))
+    }
+
+    /// Returns whether merging the list in every tick costs more than a dense checkpoint per interval.
+    pub fn is_long(&self, cell_count: usize) -> bool {
+        self.moves.len() > get_max_quiet_count(cell_count)
     }
 
     /// Returns the non-zero difference of each cell, in ascending order.

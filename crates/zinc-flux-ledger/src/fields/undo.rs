@@ -55,6 +55,8 @@ pub(super) struct UndoLog {
     fluxes: Vec<Flux>,
     /// For each entry, the lowest digit of all its deltas, then the next digit, and so on.
     digits: Vec<u16>,
+    /// The elements of `digits` that are in use. Later ticks overwrite the others without zeroing them.
+    digit_count: usize,
     saved_column: Vec<u64>,
 }
 
@@ -69,7 +71,7 @@ impl UndoLog {
 
     pub fn release(mut self) {
         self.entries.clear();
-        self.digits.clear();
+        self.digit_count = 0;
         self.fluxes.clear();
         // The host may tick in a destructor that runs after this thread's storage is destroyed.
         let _ = SPARE_LOG.try_with(|spare_log| spare_log.set(self));
@@ -115,8 +117,11 @@ impl UndoLog {
         };
         let (cell_count, digit_count) = (deltas.len(), sign_index / DIGIT_BITS + 1);
         for shift in (0..digit_count).map(|digit| digit * DIGIT_BITS) {
-            let start = self.digits.len();
-            self.digits.resize(start + cell_count, 0);
+            let start = self.digit_count;
+            self.digit_count += cell_count;
+            if self.digits.len() < self.digit_count {
+                self.digits.resize(self.digit_count, 0);
+            }
             for (digit, delta) in self.digits[start..].iter_mut().zip(deltas.clone()) {
                 *digit = (delta >> shift) as u16;
             }
@@ -140,8 +145,9 @@ impl UndoLog {
                 cell_count,
                 digit_count,
             } => {
-                let start = self.digits.len() - cell_count * digit_count as usize;
-                let digits = self.digits.split_off(start);
+                let length = cell_count * digit_count as usize;
+                self.digit_count -= length;
+                let digits = &self.digits[self.digit_count..][..length];
                 let unused_bits = u64::BITS - digit_count * DIGIT_BITS;
                 let read_delta = |index: usize| {
                     let digits = digits[index..].iter().step_by(cell_count).rev();

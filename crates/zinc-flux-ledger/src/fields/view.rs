@@ -38,6 +38,14 @@ impl LoggedFields {
     }
 }
 
+impl crate::RegionState {
+    /// Returns the number of checkpoints that this replica has applied to any quantity.
+    pub fn count_checkpoints(&self) -> u64 {
+        let fields = self.fields.fields.iter();
+        fields.map(|field| field.checkpoint_count).sum()
+    }
+}
+
 impl LoggedColumn<'_> {
     /// Returns whether the values include every committed write. Otherwise they are those of the
     /// latest checkpoint, because a cell is overdrawn or deferred units have no cell yet.
