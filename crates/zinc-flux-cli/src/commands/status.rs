@@ -33,7 +33,15 @@ pub async fn print_status(arguments: &ReportArguments) -> Result<()> {
     print_busiest_regions(&status)?;
     let mut problems = list_probe_problems(&status, &probes);
     problems.extend(status.problems);
-    print_line(format!("\nProblems: {}", problems.len()))?;
+    print_problems("Problems", &problems)?;
+    match &status.hints[..] {
+        [] => Ok(()),
+        hints => print_problems("Hints", hints),
+    }
+}
+
+fn print_problems(title: &str, problems: &[ClusterProblem]) -> Result<()> {
+    print_line(format!("\n{title}: {}", problems.len()))?;
     for problem in problems.iter().take(MAX_LISTED_PROBLEM_COUNT) {
         print_line(format!("  {}", describe_problem(problem)))?;
     }

@@ -62,7 +62,36 @@ fn build_ledger_samples() -> LedgerSamples {
         }
         regions.reverse();
     }
+    let [(_, state), _] = regions;
+    add_covered_records(state, &mut samples);
     samples
+}
+
+/// Adds a change of mode, a dense checkpoint, a cover from the pool, and the pool's cancellation.
+fn add_covered_records(mut state: RegionState, samples: &mut LedgerSamples) {
+    let (config, quantity) = (LedgerConfig::default(), QuantityId(0));
+    let mut exchange = LinkExchange::new(&state, config, 0);
+    let mut leader = Box::new(RegionLeader::new(&state, config));
+    let mut registry = state.list_registry();
+    registry[0].0.checkpoint_mode = zinc_flux_ledger::CheckpointMode::Covered;
+    (leader.update_registry(&registry, 1)).expect("the registry is the region's");
+    let amounts = Vec::from_iter((0..300).map(|cell| (1 << 40) + cell * 7 % 11));
+    for apply_sources in [
+        OpenTick::apply_deferred_sources,
+        OpenTick::apply_rewindable_sources,
+    ] {
+        let mut tick = OpenTick::begin(leader, &mut exchange, Duration::ZERO);
+        apply_sources(&mut tick, quantity, "rain", 0, &amounts).expect("the cells exist");
+        let amount = tick.get_cell(quantity, 100);
+        (tick.apply_sinks(quantity, "drain", 100, &[amount])).expect("the cell has the amount");
+        let record;
+        (leader, record) = tick.seal().finish(&mut exchange);
+        samples.records.push((state.clone(), record.to_vec()));
+        (state.apply_record(state.get_applied_index() + 1, &record))
+            .expect("a leader's record is valid");
+    }
+    let cancellation = RegionLeader::new(&state, config).take_record();
+    (samples.records).extend(cancellation.map(|record| (state, record.to_vec())));
 }
 
 fn write_tick(tick: &mut OpenTick, peer: RegionId, index: u64) {
