@@ -6,6 +6,7 @@
 
 mod history;
 mod lost_node;
+mod unfinished_recovery;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

@@ -250,13 +250,18 @@ impl Cluster {
         Self::start_in(Workspace::new(), arguments)
     }
 
-    pub fn start_in(workspace: Workspace, arguments: &str) -> Self {
-        let mut cluster = Self {
+    /// Starts no process.
+    pub fn new(workspace: Workspace) -> Self {
+        Self {
             workspace,
             supervisor: None,
             restarted_nodes: BTreeMap::new(),
             exports: Vec::new(),
-        };
+        }
+    }
+
+    pub fn start_in(workspace: Workspace, arguments: &str) -> Self {
+        let mut cluster = Self::new(workspace);
         cluster.start_supervisor(arguments);
         cluster
     }

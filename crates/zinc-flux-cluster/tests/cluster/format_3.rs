@@ -14,18 +14,19 @@ use zinc_flux_ledger::{AccountId, RegionId, TickRate};
 
 use self::disk_trace::DiskTrace;
 use crate::harness::{ORE, TestCluster};
-use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE};
 use crate::player::{PLAYER, REGION_0, REGION_1};
-use crate::topology::{DUNGEON, build_addition, build_region};
+use crate::salvage::schedules::restore_world_or_salvage;
+use crate::topology::{DUNGEON, REGION_TOTAL, build_addition, build_region};
 
-const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
 const ADDED_ACCOUNT: AccountId = AccountId(77);
 
 /// The contents of a world at the end of a trace.
 struct ExpectedWorld {
     region_count: u32,
+    /// The sources of additions and commands.
     source_total: u128,
-    sink_total: u128,
+    /// The sources and the sinks that reconciliations have logged.
+    reconciled_totals: [u128; 2],
     /// Each account with its region and balance.
     accounts: &'static [(AccountId, RegionId, u64)],
 }
@@ -58,8 +59,8 @@ fn check_world(cluster: &mut TestCluster, expected: &ExpectedWorld) {
         (
             AuditVerdict::Balanced,
             expected.region_count,
-            expected.source_total,
-            expected.sink_total
+            expected.source_total + expected.reconciled_totals[0],
+            expected.reconciled_totals[1]
         ),
         "{result:?}"
     );
@@ -92,7 +93,7 @@ fn an_addition_completes_from_each_step() {
     let expected = ExpectedWorld {
         region_count: 3,
         source_total: REGION_TOTAL + 9,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_0, 5), (ADDED_ACCOUNT, DUNGEON, 9)],
     };
     check_change(
@@ -109,7 +110,7 @@ fn a_removal_completes_from_each_step() {
     let expected = ExpectedWorld {
         region_count: 2,
         source_total: REGION_TOTAL + 9,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_1, 5), (ADDED_ACCOUNT, REGION_1, 9)],
     };
     check_change(
@@ -120,29 +121,63 @@ fn a_removal_completes_from_each_step() {
     );
 }
 
-/// Checks that the nodes run on each step of the trace `name`, and that the last is a whole world.
+/// Checks that the last step of the trace `name` continues as a whole world, and that each other one
+/// does so or is salvaged at the request of `status`.
 fn check_recovery(name: &str, expected: &ExpectedWorld) {
     let trace = DiskTrace::read_fixture(name);
-    check_world(&mut open_steps(name, &trace).last().unwrap(), expected);
+    let mut has_salvaged = false;
+    let mut clusters = open_steps(name, &trace).peekable();
+    while let Some(cluster) = clusters.next() {
+        let (mut cluster, salvage) = restore_world_or_salvage(cluster).unwrap();
+        if clusters.peek().is_none() {
+            assert!(salvage.is_none());
+        }
+        has_salvaged |= salvage.is_some();
+        match salvage {
+            None => check_world(&mut cluster, expected),
+            Some(_) => check_successor(&mut cluster, expected),
+        }
+    }
+    assert!(has_salvaged, "trace {name} has no step inside its recovery");
+}
+
+/// A salvage logs other adjustments than a reconciliation did, so only the other sources are compared.
+fn check_successor(cluster: &mut TestCluster, expected: &ExpectedWorld) {
+    let result = cluster.run_audit(0, false).result;
+    let totals = result.reason_totals.iter();
+    let added_total: u128 = totals
+        .filter(|total| ["dungeon", "reward"].contains(&&total.reason[..]))
+        .map(|total| total.source_total)
+        .sum();
+    assert_eq!(added_total, expected.source_total, "{result:?}");
+    // A region whose contents have not reached its heir stays in the successor.
+    let has_extra_region = result.region_count > expected.region_count;
+    for &(account, region, balance) in expected.accounts {
+        let region = if has_extra_region { DUNGEON } else { region };
+        assert_eq!(
+            cluster.locate_account(account, None),
+            Some((region.0, balance))
+        );
+    }
 }
 
 #[test]
-fn a_restart_from_one_voter_opens_in_each_step() {
+fn a_restart_from_one_voter_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 1,
         source_total: 0,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_0, 11)],
     };
     check_recovery("restart-from-one-voter", &expected);
 }
 
 #[test]
-fn a_restart_from_a_demoted_replica_opens_in_each_step() {
+fn a_restart_from_a_demoted_replica_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 1,
         source_total: 0,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_0, 1)],
     };
     check_recovery("restart-from-demoted-replica", &expected);
@@ -151,11 +186,11 @@ fn a_restart_from_a_demoted_replica_opens_in_each_step() {
 /// Region 1 has lost the player's departure to region 0, so both hold the account. The reconciliation
 /// has logged its 5 units and 200 of physics.
 #[test]
-fn a_lossy_recovery_of_a_region_opens_in_each_step() {
+fn a_lossy_recovery_of_a_region_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 2,
-        source_total: 205,
-        sink_total: 0,
+        source_total: 0,
+        reconciled_totals: [205, 0],
         accounts: &[],
     };
     check_recovery("region-recovery", &expected);
@@ -163,11 +198,11 @@ fn a_lossy_recovery_of_a_region_opens_in_each_step() {
 
 /// The directory has lost a quantity, the removal of region 1000 and the addition of region 1001.
 #[test]
-fn a_lossy_recovery_of_the_directory_opens_in_each_step() {
+fn a_lossy_recovery_of_the_directory_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 3,
         source_total: 2 * REGION_TOTAL + 9,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_1, 5), (ADDED_ACCOUNT, REGION_1, 9)],
     };
     check_recovery("directory-recovery", &expected);
@@ -175,11 +210,11 @@ fn a_lossy_recovery_of_the_directory_opens_in_each_step() {
 
 /// The directory has returned to the staging of a region that has served since.
 #[test]
-fn a_rewound_addition_opens_in_each_step() {
+fn a_rewound_addition_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 3,
         source_total: REGION_TOTAL + 5,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[],
     };
     check_recovery("rewound-addition", &expected);
@@ -187,11 +222,11 @@ fn a_rewound_addition_opens_in_each_step() {
 
 /// The directory has lost the addition of a region, and that region its quorum.
 #[test]
-fn lossy_recoveries_of_the_directory_and_an_added_region_open_in_each_step() {
+fn lossy_recoveries_of_the_directory_and_an_added_region_continue_or_are_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 3,
         source_total: REGION_TOTAL,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[],
     };
     check_recovery("directory-and-region-recovery", &expected);
@@ -199,11 +234,11 @@ fn lossy_recoveries_of_the_directory_and_an_added_region_open_in_each_step() {
 
 /// A region has lost its seal before its heir received it.
 #[test]
-fn a_lossy_recovery_of_a_sealed_region_opens_in_each_step() {
+fn a_lossy_recovery_of_a_sealed_region_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 2,
         source_total: REGION_TOTAL,
-        sink_total: 0,
+        reconciled_totals: [0, 0],
         accounts: &[(PLAYER, REGION_0, 5)],
     };
     check_recovery("sealed-region-recovery", &expected);
@@ -211,11 +246,11 @@ fn a_lossy_recovery_of_a_sealed_region_opens_in_each_step() {
 
 /// Region 1 has lost a transfer of 3 units, an offer of 2, and the inheritance of an added region.
 #[test]
-fn a_reconciliation_of_deliveries_opens_in_each_step() {
+fn a_reconciliation_of_deliveries_continues_or_is_salvaged_in_each_step() {
     let expected = ExpectedWorld {
         region_count: 2,
         source_total: 0,
-        sink_total: 5,
+        reconciled_totals: [0, 5],
         accounts: &[(PLAYER, REGION_0, 5), (AccountId(2), REGION_1, 1)],
     };
     check_recovery("delivery-reconciliation", &expected);

@@ -1,6 +1,7 @@
 //! The salvage of a world, and the restore of its output. Durations are in virtual time.
 
 mod prefixes;
+pub mod schedules;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
