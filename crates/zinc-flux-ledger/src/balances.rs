@@ -29,6 +29,12 @@ impl Balances {
         self.0.binary_search_by_key(&quantity, |entry| entry.0)
     }
 
+    /// Starts loading the entries into the cache. It has no observable effect.
+    #[inline]
+    pub(crate) fn prefetch_entries(&self) {
+        zinc_flux_prefetch::prefetch_slice(&self.0);
+    }
+
     /// Returns the number of balances.
     pub fn len(&self) -> usize {
         self.0.len()

@@ -82,7 +82,7 @@ impl RegionState {
     /// Returns whether the region holds every account that `command` names.
     pub fn holds_accounts(&self, command: &Command) -> bool {
         (command.operations.iter().flat_map(Operation::list_accounts))
-            .all(|(account, _)| self.accounts.holds_account(account))
+            .all(|(account, _)| self.accounts.get_table().prefetch_account(account))
     }
 
     /// Returns whether `command` accepts an offer that has not reached its resident account.

@@ -29,12 +29,11 @@ impl AccountTable {
         self.accounts.contains_key(id)
     }
 
-    /// Starts loading the account with `id` into the cache. It has no observable effect.
+    /// Returns whether there is an account with `id`, and starts loading its balances into the cache.
     #[inline]
-    pub(crate) fn prefetch_account(&self, id: AccountId) {
-        self.accounts
-            .get(&id)
-            .map(zinc_flux_prefetch::prefetch_struct);
+    pub(crate) fn prefetch_account(&self, id: AccountId) -> bool {
+        let account = self.accounts.get(&id);
+        (account.inspect(|account| account.balances.prefetch_entries())).is_some()
     }
 
     /// Returns the number of accounts.
