@@ -132,6 +132,11 @@ impl ClusterStatus {
         }
         [
             select_nodes(severity, silence, |node| !node.is_live),
+            select_nodes(
+                Severity::Warning,
+                "crash loop: replicas move away until a minute passes without a crash; read the node's log".to_owned(),
+                |node| node.is_crash_looping,
+            ),
             // A node in a minority is unready because of the silence above.
             select_nodes(Severity::Warning, "not ready".to_owned(), |node| {
                 node.is_live && !node.is_ready

@@ -111,6 +111,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Whether the node has reported recently. If not, its figures are unknown and zero.
     pub is_live: bool,
+    /// Whether the node has crashed twice within a minute, the second time in the last minute. It then counts as dead.
+    #[serde(default)]
+    pub is_crash_looping: bool,
     /// Whether the node is live and all its replicas have caught up.
     pub is_ready: bool,
     /// How far the node's wall clock is ahead of the median of its peers' and its own; 0 below 5 s.

@@ -6,6 +6,7 @@ mod deployment;
 mod export;
 mod format_fixtures;
 mod harness;
+mod healing;
 mod input_errors;
 mod interruptions;
 mod lifecycle;

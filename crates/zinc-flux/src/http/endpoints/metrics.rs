@@ -191,6 +191,15 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
                 "Members that do not report",
                 down_node_count as u64,
             ),
+            (
+                "cluster_crash_looping_nodes",
+                "Members that keep crashing",
+                status
+                    .nodes
+                    .iter()
+                    .filter(|node| node.is_crash_looping)
+                    .count() as u64,
+            ),
             ("cluster_regions", "Regions", status.regions.len() as u64),
             (
                 "cluster_blocked_regions",

@@ -144,6 +144,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         rack: descriptor.rack,
         state: encode_node_state(node.member.state),
         is_live: node.is_live,
+        is_crash_looping: node.is_crash_looping,
         is_ready: node.is_ready,
         clock_offset_ms: node.clock_offset_ms,
         start_error: node.start_error.clone(),
