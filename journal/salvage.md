@@ -49,4 +49,5 @@ The killed nodes refused connections. Silent machines add the survey's timeout o
 - While nodes run, a cached view of the directory can be newer than the log that was surveyed before it. That counted as a missing commit; now it does only after the freeze.
 - In the promise check, a retried addition got "region already exists" from the successor, because the directory's keys were not carried over. They now are, as one opaque value in the backup's header.
 - In the promise check, a retried command got 400 `unknown_quantity` from nodes that were waiting for the restore. A client takes that for "not executed". Nodes without a world now answer 503.
+- The simulator found three ways in which a node stayed frozen after an abort. A notice was sent only once, so it never found a detour around a dead relay, and `--abort` ignored a node if another already had the abort. An abort also returned before it was on disk.
 - The fuzzer found that the pairing of a border's two ends compared only one of its cell lists. One end could then be removed while the other was repaired.

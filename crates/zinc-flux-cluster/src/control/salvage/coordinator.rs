@@ -223,13 +223,11 @@ impl<N: SalvageNetwork> Salvage<N> {
 
     /// Resumes the nodes that any salvage has frozen. Returns whether there was one.
     pub async fn abort_latest(&mut self) -> Result<bool, SalvageError> {
-        let latest = self
-            .surveys
-            .values()
-            .filter_map(|survey| survey.freeze)
-            .max();
-        self.abort_freeze(latest.filter(|freeze| freeze.is_active()))
-            .await
+        let records = Vec::from_iter(self.surveys.values().filter_map(|survey| survey.freeze));
+        // The latest record may be an abort that a frozen node has missed.
+        let has_frozen_node = records.iter().any(|freeze| freeze.is_active());
+        let latest = records.into_iter().max().filter(|_| has_frozen_node);
+        self.abort_freeze(latest).await
     }
 
     async fn abort_freeze(&mut self, freeze: Option<Freeze>) -> Result<bool, SalvageError> {
@@ -239,8 +237,7 @@ impl<N: SalvageNetwork> Salvage<N> {
         if !freeze.is_final {
             // The other nodes learn of it from these.
             freeze.is_aborted = true;
-            let nodes = self.surveys.keys().copied().collect();
-            self.survey_nodes(nodes, Some(freeze)).await;
+            self.merge_freeze(freeze).await?;
         }
         self.require_node()?;
         let is_final = |survey: &&NodeSurvey| survey.freeze.is_some_and(|freeze| freeze.is_final);
@@ -335,16 +332,22 @@ impl<N: SalvageNetwork> Salvage<N> {
 
     /// Returns once each node that is still read has `freeze` on its disk.
     async fn store_freeze(&mut self, freeze: Freeze) -> Result<(), SalvageError> {
+        self.merge_freeze(freeze).await?;
+        let has_other_record = |survey: &&NodeSurvey| {
+            (survey.freeze)
+                .is_none_or(|other| other != freeze && !(other.is_final && freeze.is_final))
+        };
+        if let Some(survey) = self.surveys.values().find(has_other_record) {
+            return Err(SalvageError::Interference(survey.node_id));
+        }
+        Ok(())
+    }
+
+    /// Returns once each node that is still read has `freeze` or a greater record on its disk.
+    async fn merge_freeze(&mut self, freeze: Freeze) -> Result<(), SalvageError> {
         let mut nodes = Vec::from_iter(self.surveys.keys().copied());
         for _ in 0..MAX_SYNC_POLL_COUNT {
             self.survey_nodes(nodes.clone(), Some(freeze)).await;
-            let has_other_record = |survey: &&NodeSurvey| {
-                (survey.freeze)
-                    .is_none_or(|other| other != freeze && !(other.is_final && freeze.is_final))
-            };
-            if let Some(survey) = self.surveys.values().find(has_other_record) {
-                return Err(SalvageError::Interference(survey.node_id));
-            }
             nodes.retain(|node| {
                 self.surveys
                     .get(node)

@@ -21,8 +21,8 @@ const FREEZE_VALUE_KEY: u32 = MANIFEST_VALUE_KEY + 32;
 /// The least time between two notices to one peer. It exceeds a round trip, so that the answer to a
 /// notice causes no further one.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(2);
-/// Shorter than the first retransmit timeout, so that a notice is sent once.
-const NOTICE_TIMEOUT: Duration = Duration::from_millis(150);
+/// It allows retransmissions, which start the search for a detour around a dead relay.
+const NOTICE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The time between notices to random members, which answer with an abort that this node has missed.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
