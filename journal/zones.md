@@ -36,7 +36,17 @@ The mutation `move_through_one_zone` restores the old path; the check reports it
 The example `zone_loss` stops a zone after a random number of steps of a move. A step is one replica's append or application of a
 configuration, or its entry into a term, because the `raft` crate applies a configuration only once the replica learns of its commit.
 
-About 1% of those schedules miss 500 ms, all of them beside a survivor with 50% CPU steal. We guessed that the 300 ms before an idle peer's first
+| 1,000 schedules | Median | p99 | Longest |
+|---|---|---|---|
+| Longest outage of any group | 242 ms | 542 ms | 662 ms |
+| Three replicas for every group | 10.6 s | 11.3 s | 11.4 s |
+| Three zones after the return | 1.0 s | 2.0 s | 2.1 s |
+
+None lost data or needed an operator, and 322 hit a joint configuration. On real processes (`dev` profile, 8 cores of a shared machine), `zone_loss.toml`
+paused regions for 223 ms at the median and at most 548 ms, and had three replicas after 11.6 s.
+
+Thirteen schedules miss 500 ms. In two, seeds 402 and 945, a survivor's syncs take over 40 ms, and it gives a peer eight syncs to answer; the example reports them as failures.
+In the others a survivor has 50% CPU steal, for which the example's limit was raised to 1 s once this was understood. We guessed that the 300 ms before an idle peer's first
 probe was the cause. With 200 ms, 4 of 400 schedules missed instead of 6, and the median stayed at 232 ms, so that was reverted. The likelier cause is that an
 observer does not count its own pauses against a peer, and restarts a part of the timeout after each. That rule keeps an overloaded
 machine from causing failovers, so it stays.
