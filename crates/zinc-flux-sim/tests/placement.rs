@@ -114,6 +114,11 @@ fn cpu_steal_on_all_machines_moves_nothing() {
 }
 
 #[test]
+fn long_pauses_on_all_machines_move_nothing() {
+    check_common_fault_moves_nothing("kind='cpu_steal', percent=30, max_pause_ms=200");
+}
+
+#[test]
 fn slow_disks_on_all_machines_move_nothing() {
     check_common_fault_moves_nothing("kind='disk_latency', added_sync_latency_ms=200");
 }

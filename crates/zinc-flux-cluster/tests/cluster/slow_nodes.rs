@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::{CoreConfig, NodeId};
+use zinc_flux_cluster::{CoreConfig, NodeId, RegionRequest, Request};
 use zinc_flux_ledger::{RegionId, TickRate};
 
 use crate::handover::degrade_network;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots};
+use crate::player::mine_ore;
 
 const STALL_MS: u128 = 30;
 
@@ -101,6 +102,24 @@ fn a_region_whose_physics_exceeds_its_frame_gets_its_own_node() {
         1
     );
     cluster.assert_balanced(0);
+}
+
+#[test]
+fn a_region_with_200_000_commands_per_second_gets_its_own_node() {
+    let mut cluster = start_world(9, |_| {});
+    let deadline = cluster.time + Duration::from_secs(10);
+    while cluster
+        .find_leader(RegionId(3))
+        .is_none_or(|node| node == 1)
+    {
+        assert!(cluster.time < deadline, "region 3 stays on node 1");
+        let commands = Vec::from_iter((0..1000).map(|key| cluster.build_command(key, mine_ore(1))));
+        let request = Request::Region(RegionId(2), RegionRequest::ExecuteCommands(commands));
+        cluster.submit_request(1, request);
+        cluster.run_for(Duration::from_millis(5));
+        cluster.responses.clear();
+    }
+    assert_eq!(cluster.find_leader(RegionId(2)), Some(1));
 }
 
 #[test]

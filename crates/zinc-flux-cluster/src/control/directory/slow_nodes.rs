@@ -189,10 +189,13 @@ impl SlowNodes {
         if min_period > MAX_FAST_TICK_PERIOD {
             return BTreeSet::new();
         }
-        let list_nodes = |get_delay| list_delayed_nodes(summaries, min_period / 2, get_delay);
-        let mut outliers = BTreeSet::from_iter(list_nodes(|delays| delays.timer));
-        outliers.extend(list_nodes(|delays| delays.sync));
-        let mut leaders = list_nodes(|delays| delays.tick);
+        let list_nodes = |peak_ratio, get_delay| {
+            list_delayed_nodes(summaries, min_period / 2, peak_ratio, get_delay)
+        };
+        let mut outliers = BTreeSet::from_iter(list_nodes(1, |delays| delays.timer));
+        outliers.extend(list_nodes(1, |delays| delays.sync));
+        // A commit can meet a pause of its leader and then one of its followers.
+        let mut leaders = list_nodes(2, |delays| delays.tick);
         leaders.retain(|leader| {
             let mut followers = summaries[leader].followers.iter();
             !followers.any(|node| outliers.contains(node) || self.is_slow(now, *node))
@@ -203,10 +206,11 @@ impl SlowNodes {
 }
 
 /// Returns the nodes whose sustained delay exceeds `min_delay`, a multiple of the median node's, and
-/// the median node's peak. The peak covers pauses that all machines have, but in different seconds.
+/// `peak_ratio` times its peak. The peak covers pauses that all machines have, but in different seconds.
 fn list_delayed_nodes(
     summaries: &BTreeMap<NodeId, NodeSummary>,
     min_delay: Duration,
+    peak_ratio: u32,
     get_delay: fn(&NodeDelays) -> Option<Delay>,
 ) -> Vec<NodeId> {
     let delays = Vec::from_iter(
@@ -224,7 +228,7 @@ fn list_delayed_nodes(
     };
     let threshold = min_delay
         .max(find_median(|delay| delay.sustained) * MIN_DELAY_RATIO)
-        .max(find_median(|delay| delay.peak));
+        .max(find_median(|delay| delay.peak) * peak_ratio);
     let outliers = (delays.into_iter()).filter(|(_, delay)| delay.sustained > threshold);
     outliers.map(|(node, _)| node).collect()
 }
