@@ -35,3 +35,5 @@ directive and two fields. An emptied node stores one more value.
 With a known term, the flag is also needed if the first recovery's survivor is lost before it had a partner, because an old disk of any node could hide one.
 Two scripts of L2 therefore get a refusal of their second recovery. They pass with a cluster file without the terms, and with `--accept-data-loss`.
 The HTTP API gains two optional fields, and `region recover` writes the cluster file.
+
+**Closed in 0.4.0.** No group restarts from one voter under its world ID. `salvage::schedules::histories` runs the schedules.

@@ -23,3 +23,5 @@ left both nodes, for nodes that neither disk knows.
 `a_disk_from_before_a_recovery_does_not_serve_while_a_new_replica_is_reachable` failed before the fix.
 
 **Cost.** A group resumes 0.5 s later if both of two voters restart together, or all voters during their change. A peer message gains a field.
+
+**Closed in 0.4.0.** No group restarts from one voter under its world ID. `salvage::schedules::histories` runs the schedules.

@@ -21,3 +21,5 @@ Stranding the voter is unsafe here: its log lacks what the leader committed with
 `a_restarted_voter_that_lacks_the_demotion_needs_no_accepted_loss` is expected to fail.
 
 **Cost.** Such a recovery takes two more round trips and syncs. The peer protocol gains a request. No stored format changes.
+
+**Closed in 0.4.0.** `region recover` accepts no loss any more, and `status` names either it or a salvage.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, Request};
 use zinc_flux_ledger::{Command, CommandOutcome, FeedPage, Operation, OperationOutput};
 use zinc_flux_storage::SimulatedFileSystem;
 
@@ -100,6 +100,32 @@ fn repeated_restores_of_one_backup_reuse_no_number() {
         cluster.create_world(&build_plan(node_count, 2, 10.0), &snapshots);
         discarded = check_numbers(&mut cluster, &retained, &discarded);
     }
+}
+
+#[test]
+fn a_lossy_salvage_renumbers_the_uncommitted_write_of_its_survivor() {
+    let mut cluster = start_world(3, 1);
+    write_entries(&mut cluster, 1);
+    let survivor = cluster.wait_for_leader(REGION_0);
+    cluster.nodes[survivor as usize].partition_index = 1;
+    let commands = vec![cluster.build_command(0, create_put(None))];
+    let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands));
+    cluster.submit_request(survivor, request);
+    cluster.run_for(Duration::from_secs(2));
+    let discarded = write_entries(&mut cluster, 1).remove(0);
+    for node in (0..3).filter(|&node| node != survivor) {
+        cluster.wipe_node(node);
+    }
+    cluster.nodes[survivor as usize].partition_index = 0;
+
+    let mut cluster = TestCluster::restore_salvage(&cluster.salvage_world(true).unwrap());
+    assert_eq!(read_feed(&mut cluster, 0).entries.len(), 2);
+    let stale_put = cluster.build_command(0, create_put(Some(discarded.version)));
+    let outcome = cluster.execute_command(REGION_0, &stale_put).outcome;
+    assert!(
+        !matches!(outcome, CommandOutcome::Applied { .. }),
+        "a version was reused"
+    );
 }
 
 #[test]
