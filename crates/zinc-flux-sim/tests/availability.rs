@@ -243,6 +243,69 @@ fn ten_minutes_of_noise_cause_no_failover() {
     assert_eq!(timeline.list_leader_changes(), []);
 }
 
+/// Takes 30% of the time of three nodes, in pauses of up to 200 ms.
+fn format_cpu_steal(duration_s: u64) -> String {
+    let fields = format!(
+        "kind='cpu_steal', node_range=[0, 2], percent=30, max_pause_ms=200, duration_s={duration_s}"
+    );
+    format_fault(FAULT_START_MS, &fields)
+}
+
+#[test]
+fn cpu_steal_causes_no_failover_after_its_first_second() {
+    for tick_hz in [60, 1] {
+        let hot_clusters = format!(
+            "hot_clusters=[{{tick_hz={tick_hz}, player_fraction=1, waypoints=[{{at_s=0, center=[0, 0], radius=0}}]}}]"
+        );
+        let settings = [
+            "deployment.node_count=3",
+            "deployment.nodes_per_machine=1",
+            "players.commands_per_player_per_s=1",
+            &hot_clusters,
+        ];
+        (0..8).into_par_iter().for_each(|seed| {
+            let timeline = run_workload(seed, 124, &[format_cpu_steal(120)], &settings);
+            let mut changes = timeline.list_leader_changes();
+            changes.retain(|&(_, time_ms, _)| time_ms >= FAULT_START_MS + 1000);
+            // A region that the first pause has moved returns to its first leader once.
+            for (&region, terms) in &timeline.leaders {
+                let mut leaders = terms.values().rev();
+                let is_early = |&&(time_ms, _): &&(u64, u32)| time_ms < FAULT_START_MS;
+                let (last, first) = (*leaders.clone().next().unwrap(), leaders.find(is_early));
+                if first.is_some_and(|&(_, node)| node == last.1) {
+                    changes.retain(|&change| change != (region, last.0, last.1));
+                }
+            }
+            assert_eq!(changes, [], "seed {seed}, tick_hz {tick_hz}");
+        });
+    }
+}
+
+#[test]
+fn silent_loss_costs_400_ms_right_after_cpu_steal_and_150_ms_later() {
+    let settings = [
+        "deployment.node_count=3",
+        "deployment.nodes_per_machine=1",
+        "players.commands_per_player_per_s=1",
+    ];
+    for (loss_time_ms, max_failover_ms) in [(23_000, 400), (130_000, 150)] {
+        (0..8).into_par_iter().for_each(|seed| {
+            let start_ms = loss_time_ms + 37 * seed;
+            let measure_failover = |node| {
+                let fields = format!("kind='machine_loss', node_index={node}");
+                let faults = [format_cpu_steal(20), format_fault(start_ms, &fields)];
+                let timeline = run_workload(seed, start_ms / 1000 + 4, &faults, &settings);
+                (timeline.measure_failovers([node; 2], start_ms)).remove(&HOT_REGION)
+            };
+            let failover_ms = (0..3).find_map(measure_failover).unwrap();
+            assert!(
+                failover_ms <= max_failover_ms,
+                "seed {seed}, loss_time_ms {loss_time_ms}: failover_ms {failover_ms}"
+            );
+        });
+    }
+}
+
 #[test]
 fn neither_a_common_pause_nor_a_long_round_trip_causes_a_failover() {
     let pause = format_fault(

@@ -122,21 +122,3 @@ fn nodes_that_are_isolated_together_close_their_connections() {
         "node 5 fails commands and keeps its connections"
     );
 }
-
-/// The followers cannot distinguish a leader that is not scheduled from one that has failed.
-#[test]
-#[should_panic(expected = "CPU steal has caused a failover")]
-fn cpu_steal_of_200_ms_causes_no_failover() {
-    let mut cluster = TestCluster::with_world(3, 1, 60.0);
-    cluster.run_for(Duration::from_secs(3));
-    let leader = cluster.wait_for_leader(REGION_0);
-    cluster.nodes[leader as usize].stall_ms = 100;
-    cluster.run_for(Duration::from_millis(200));
-    cluster.nodes[leader as usize].stall_ms = 0;
-    cluster.run_for(Duration::from_millis(100));
-    assert_eq!(
-        cluster.wait_for_leader(REGION_0),
-        leader,
-        "CPU steal has caused a failover"
-    );
-}

@@ -112,6 +112,7 @@ impl Peers {
             }
         }
         self.monitored_nodes = nodes;
+        self.pause_meter.deadline = self.get_next_timeout();
     }
 
     pub fn record_activity(&mut self, now: Duration, node: NodeId) {
@@ -159,6 +160,9 @@ impl Peers {
     }
 
     pub fn run_detectors(&mut self, now: Duration, sync_meter: &SyncMeter) {
+        if self.pause_meter.record_run(now) {
+            self.exchange_conditions(now, sync_meter);
+        }
         let actions = self.monitored_nodes.iter().filter_map(|node| {
             let peer = self.peers.get_mut(node)?;
             let min_timeout = peer.get_min_timeout(now, self.stall_allowance, sync_meter);
@@ -178,6 +182,7 @@ impl Peers {
                 }
             }
         }
+        self.pause_meter.deadline = self.get_next_timeout();
     }
 
     /// Probes `node` now if it is quiet. With another node's `shared_timeout`, both give up together.
@@ -217,9 +222,14 @@ impl Peers {
         }
     }
 
+    /// Returns the time that this node asks its peers to give it to answer a probe.
+    pub fn get_announced_allowance(&self, now: Duration) -> Duration {
+        (self.stall_allowance).max(self.pause_meter.get_allowance(now))
+    }
+
     fn describe_condition(&self, now: Duration, sync_meter: &SyncMeter) -> NodeCondition {
         NodeCondition {
-            stall_allowance_ms: to_milliseconds(self.stall_allowance),
+            stall_allowance_ms: to_milliseconds(self.get_announced_allowance(now)),
             disk: sync_meter.build_report(now),
         }
     }

@@ -6,12 +6,14 @@
 //! fences a restarted node for all groups that the two nodes share.
 
 mod liveness;
+mod pauses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::pauses::PauseMeter;
 use crate::detector::FailureDetector;
 use crate::message::{GroupMessage, Hello, NodeCondition, NodeMessage};
 use crate::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL};
@@ -60,6 +62,7 @@ pub(crate) struct Peers {
     pub incarnation: u64,
     /// How long this node may be busy with one of its regions.
     pub stall_allowance: Duration,
+    pause_meter: PauseMeter,
     node_id: NodeId,
     peers: FxHashMap<NodeId, Peer>,
     /// The peers that share a group with this node, whose silence it therefore probes.
@@ -75,6 +78,7 @@ impl Peers {
             history,
             incarnation: random.u64(..),
             stall_allowance: Duration::ZERO,
+            pause_meter: PauseMeter::default(),
             node_id,
             peers: FxHashMap::default(),
             monitored_nodes: BTreeSet::new(),

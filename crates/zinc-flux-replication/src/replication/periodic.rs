@@ -85,7 +85,7 @@ impl Replication {
                 replica.drop_stalled_snapshot(context);
                 !replica.check_idle(context, start_time) || replica.is_initialized()
             });
-            if !context.peers.stall_allowance.is_zero() {
+            if !context.peers.get_announced_allowance(now).is_zero() {
                 (context.peers).exchange_conditions(now, &context.disk.sync_meter);
             }
         }
