@@ -57,9 +57,11 @@ pub struct CoreConfig {
     pub open_tick_timeout: Duration,
     /// The time between scheduled audits, or `None` for no scheduled audits.
     pub audit_interval: Option<Duration>,
-    /// The size from which snapshots are left to [`poll_snapshot_job`](crate::NodeCore::poll_snapshot_job).
+    /// The size from which snapshots are left to [`poll_background_job`](crate::NodeCore::poll_background_job).
     /// By default none is, which suits a driver with one thread.
     pub min_snapshot_job_bytes: usize,
+    /// The stored cell values from which a region's large records and its takeover are left to such jobs too.
+    pub min_state_job_value_count: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -82,6 +84,7 @@ impl CoreConfig {
             requires_region_ready: false,
             open_tick_timeout: Duration::from_secs(5),
             min_snapshot_job_bytes: usize::MAX,
+            min_state_job_value_count: usize::MAX,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }

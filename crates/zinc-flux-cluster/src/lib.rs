@@ -41,6 +41,6 @@ pub use message::{
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
-pub use region::{RegionCheckout, RegionTick, SealedRegionTick, SnapshotJob, TickError};
+pub use region::{BackgroundJob, RegionCheckout, RegionTick, SealedRegionTick, TickError};
 pub use request::MAX_PENDING_REQUEST_COUNT;
 pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

@@ -22,6 +22,8 @@ pub struct SimulationOptions {
     pub max_tick_duration: Duration,
     /// Whether ticks publish the halo of the first quantity.
     pub publishes_halo: bool,
+    /// Whether two of three nodes treat every region as large, and apply its records in background jobs.
+    pub uses_state_jobs: bool,
     /// The probability that a host drops a tick after writing to it.
     pub tick_rollback_probability: f64,
     /// The probability that a player sends a request to a random node instead of the leader.
@@ -41,6 +43,7 @@ impl Default for SimulationOptions {
             sync_latency: Duration::from_micros(500),
             max_tick_duration: Duration::ZERO,
             publishes_halo: false,
+            uses_state_jobs: false,
             tick_rollback_probability: 0.0,
             forwarding_probability: 0.0,
             export_period: 4,

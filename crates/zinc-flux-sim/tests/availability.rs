@@ -282,13 +282,13 @@ fn cpu_steal_causes_no_failover_after_its_first_second() {
 }
 
 #[test]
-fn silent_loss_costs_400_ms_right_after_cpu_steal_and_150_ms_later() {
+fn silent_loss_costs_600_ms_right_after_cpu_steal_and_150_ms_later() {
     let settings = [
         "deployment.node_count=3",
         "deployment.nodes_per_machine=1",
         "players.commands_per_player_per_s=1",
     ];
-    for (loss_time_ms, max_failover_ms) in [(23_000, 400), (130_000, 150)] {
+    for (loss_time_ms, max_failover_ms) in [(23_000, 600), (130_000, 150)] {
         (0..8).into_par_iter().for_each(|seed| {
             let start_ms = loss_time_ms + 37 * seed;
             let measure_failover = |node| {

@@ -314,6 +314,7 @@ impl NodeConfig {
         core.tuning = self.tuning;
         // A smaller snapshot takes under half a millisecond, which is not worth two wake-ups.
         core.min_snapshot_job_bytes = 512 << 10;
+        core.min_state_job_value_count = 1 << 19;
         core
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the thread that has an input runs the node and writes the sockets itself, under one
 //! lock, because waking another thread costs more than most inputs do. Disk writes, physics, large
-//! snapshots and callbacks run outside the lock. Either of two I/O threads writes the log while the
+//! regions' jobs and callbacks run outside the lock. Either of two I/O threads writes the log while the
 //! other serves the network, so a stalled disk never silences the node. Between writes only one runs.
 
 use std::cell::RefCell;
@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_cluster::control::salvage::Freeze;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_cluster::{
-    FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult, SnapshotJob,
+    BackgroundJob, FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult,
 };
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
@@ -155,8 +155,8 @@ pub(crate) struct DriverState {
     /// `None` during a write, and after the node has stopped.
     writer: Option<WalWriter>,
     pending_batch: Option<WriteBatch>,
-    /// `None` after the node has stopped, which ends the snapshot thread.
-    snapshot_jobs: Option<mpsc::Sender<SnapshotJob>>,
+    /// `None` after the node has stopped, which ends the background thread.
+    background_jobs: Option<mpsc::Sender<BackgroundJob>>,
     timer_deadline: Duration,
     disk_metrics: IoMetrics,
 }
@@ -168,7 +168,7 @@ impl Driver {
         core: NodeCore,
         writer: WalWriter,
         transport: Option<Transport>,
-        snapshot_jobs: mpsc::Sender<SnapshotJob>,
+        background_jobs: mpsc::Sender<BackgroundJob>,
     ) -> Self {
         let state = DriverState {
             core,
@@ -179,7 +179,7 @@ impl Driver {
             exit_result: None,
             writer: Some(writer),
             pending_batch: None,
-            snapshot_jobs: Some(snapshot_jobs),
+            background_jobs: Some(background_jobs),
             timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
         };
@@ -274,7 +274,7 @@ impl Driver {
             tracing::error!(%error, "the node stopped");
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
-        state.snapshot_jobs = None;
+        state.background_jobs = None;
         self.state.notify_waiters();
         self.wake_io_thread();
     }
@@ -350,10 +350,10 @@ impl Driver {
         }
         while let Some((job, sender)) = state
             .core
-            .poll_snapshot_job()
-            .zip(state.snapshot_jobs.as_ref())
+            .poll_background_job()
+            .zip(state.background_jobs.as_ref())
         {
-            // The snapshot thread stops the node before it drops the receiver.
+            // The background thread stops the node before it drops the receiver.
             let _ = sender.send(job);
         }
         let had_lifecycle_event = state.events.has_lifecycle_event;
@@ -418,15 +418,15 @@ impl Driver {
         );
     }
 
-    /// The body of the snapshot thread. It returns when the node has stopped.
-    pub fn run_snapshot_thread(&self, jobs: &mpsc::Receiver<SnapshotJob>) {
+    /// The body of the background thread. It returns when the node has stopped.
+    pub fn run_background_thread(&self, jobs: &mpsc::Receiver<BackgroundJob>) {
         let result = catch_unwind(AssertUnwindSafe(|| {
-            for job in jobs {
-                job.encode();
+            for mut job in jobs {
+                job.run();
                 let Some((mut state, now)) = self.lock_running_state() else {
                     return;
                 };
-                state.core.finish_snapshot_job(now, job);
+                state.core.finish_background_job(now, job);
                 self.process_host_input(state, now);
             }
         }));

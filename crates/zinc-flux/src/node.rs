@@ -140,7 +140,7 @@ impl Node {
             cause,
         })?;
         check_seeds(&config, &core)?;
-        let (job_sender, snapshot_jobs) = std::sync::mpsc::channel();
+        let (job_sender, background_jobs) = std::sync::mpsc::channel();
         let driver = Driver::new(clock, poller, core, writer, transport, job_sender);
         let mut node = Self {
             handle: NodeHandle::new(config, driver, credentials),
@@ -157,10 +157,11 @@ impl Node {
         }
         let (handle, builder) = (
             node.get_handle(),
-            thread::Builder::new().name("flux-snapshot".to_owned()),
+            thread::Builder::new().name("flux-background".to_owned()),
         );
-        node.threads
-            .push(builder.spawn(move || handle.get_driver().run_snapshot_thread(&snapshot_jobs))?);
+        node.threads.push(
+            builder.spawn(move || handle.get_driver().run_background_thread(&background_jobs))?,
+        );
         if let Some(listener) = http_listener {
             node.http_server = Some(HttpServer::start(
                 node.get_handle(),

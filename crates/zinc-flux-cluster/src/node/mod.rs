@@ -27,7 +27,7 @@ use crate::legacy::SealRecords;
 use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
-use crate::region::{RegionHost, SnapshotJob};
+use crate::region::{BackgroundJob, RegionHost};
 use crate::registry::{AccountLocator, ShardHost};
 use crate::relay::Relay;
 use crate::request::OutboundRequests;
@@ -247,15 +247,17 @@ impl NodeCore {
         self.context.replication.take_frame_shift_s()
     }
 
-    /// Removes the next snapshot to encode. Every job must be returned, in any order.
-    pub fn poll_snapshot_job(&mut self) -> Option<SnapshotJob> {
-        self.regions.poll_snapshot_job()
+    /// Removes the next job to run without the lock. Every job must be returned, in any order.
+    pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
+        self.regions.poll_background_job()
     }
 
-    /// Uses the snapshot of `job`, from [`poll_snapshot_job`](Self::poll_snapshot_job).
-    pub fn finish_snapshot_job(&mut self, now: Now, job: SnapshotJob) {
+    /// Uses the result of `job`, from [`poll_background_job`](Self::poll_background_job).
+    pub fn finish_background_job(&mut self, now: Now, job: BackgroundJob) {
         self.context.set_time(now);
-        job.finish(&mut self.context);
+        if self.fatal_error.is_none() {
+            self.fatal_error = self.regions.finish_job(&mut self.context, job).err();
+        }
     }
 
     /// Removes the next packet to send.

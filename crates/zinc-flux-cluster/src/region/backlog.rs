@@ -5,7 +5,6 @@
 //! CPU cache once per record. Invariant: a replica applies its backlog before it handles any other
 //! event or a request, so snapshots, reads and new leaders always see the whole committed log.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -29,6 +28,8 @@ const LARGE_RECORD_BYTES: usize = 256 << 10;
 const URGENT_BACKLOG_BYTES: usize = 192 << 10;
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// While they hold more than this, jobs are too slow, and large regions apply their records under the lock.
+const MAX_JOB_BACKLOG_BYTES: usize = 512 << 20;
 
 /// The regions that have a backlog, in order of due time.
 #[derive(Default)]
@@ -40,6 +41,10 @@ pub(super) struct BacklogQueue {
 impl BacklogQueue {
     pub fn is_full(&self) -> bool {
         self.byte_count > MAX_BACKLOG_BYTES
+    }
+
+    pub fn permits_jobs(&self) -> bool {
+        self.byte_count <= MAX_JOB_BACKLOG_BYTES
     }
 
     /// Returns the region whose backlog has been due the longest at `time`.
@@ -65,6 +70,30 @@ impl Backlog {
         self.byte_count += record.len();
         self.small_record_bytes += measure_small_record(&record);
         self.records.push((index, record));
+    }
+
+    pub fn get_records(&self) -> &[(u64, Bytes)] {
+        &self.records
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Removes `region` from `queue`.
+    pub fn cancel_apply(&mut self, queue: &mut BacklogQueue, region: RegionId) {
+        if let Some(due_time) = self.due_time.take() {
+            queue.regions.remove(&(due_time, region));
+        }
+    }
+
+    /// Removes the oldest `record_count` records, which a job has applied.
+    pub fn remove_records(&mut self, queue: &mut BacklogQueue, record_count: usize) {
+        for (_, record) in self.records.drain(..record_count) {
+            queue.byte_count -= record.len();
+            self.byte_count -= record.len();
+            self.small_record_bytes -= measure_small_record(&record);
+        }
     }
 
     /// Returns whether the backlog would take too long to apply in one step.
@@ -113,11 +142,8 @@ impl Backlog {
                 is_included
             })
             .count();
-        if let Some(due_time) = self
-            .due_time
-            .take_if(|_| record_count == self.records.len())
-        {
-            queue.regions.remove(&(due_time, state.get_id()));
+        if record_count == self.records.len() {
+            self.cancel_apply(queue, state.get_id());
         }
         state.prefetch_counters(byte_count);
         queue.byte_count -= byte_count;
@@ -136,15 +162,6 @@ impl Backlog {
         Ok(byte_count)
     }
 
-    /// Returns `state` with the records applied, or `None` if one is invalid.
-    pub fn apply_to_copy<'a>(&self, state: &'a RegionState) -> Option<Cow<'a, RegionState>> {
-        let mut state = Cow::Borrowed(state);
-        for (index, record) in &self.records {
-            apply_record(state.to_mut(), *index, record).ok()?;
-        }
-        Some(state)
-    }
-
     pub fn prefetch_end(&self) {
         prefetch_spare_capacity(&self.records, 1);
     }
@@ -158,7 +175,7 @@ fn measure_small_record(record: &[u8]) -> usize {
     }
 }
 
-fn apply_record(
+pub(super) fn apply_record(
     state: &mut RegionState,
     index: u64,
     record: &[u8],

@@ -40,13 +40,8 @@ struct ProposedRecord {
 pub(super) struct CommittedTick(ProposedRecord);
 
 impl CommittedTick {
-    /// Whether the frames can leave before the committed state has applied the record.
-    pub fn is_deferrable(&self) -> bool {
-        self.0.deferrable.is_some()
-    }
-
     /// Releases the frames, and returns the responses. `state` must include the record unless it
-    /// [is deferrable](Self::is_deferrable).
+    /// [is deferrable](CommitQueue::is_deferrable).
     pub fn release(self, exchange: &mut LinkExchange, state: &RegionState) -> DeferredResponses {
         match self.0.deferrable {
             Some(record) => exchange.commit_deferred_record(state, self.0.index, record),
@@ -141,6 +136,16 @@ impl CommitQueue {
             previous_record.responses.append(&mut self.open_responses);
         }
         std::mem::take(&mut self.open_responses)
+    }
+
+    /// Returns whether the oldest record is deferrable, if it has log index `index`. Its frames can
+    /// then leave before the committed state has applied it.
+    pub fn is_deferrable(&self, index: u64) -> Option<bool> {
+        let record = self
+            .records
+            .front()
+            .filter(|record| record.index == index)?;
+        Some(record.deferrable.is_some())
     }
 
     /// Removes the oldest record if it is the one that has committed at log index `index`.

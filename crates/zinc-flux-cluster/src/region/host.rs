@@ -1,5 +1,7 @@
 //! Passes a node's events, requests, frames and ticks to its region replicas.
 
+mod inputs;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::backlog::STEP_BYTES;
 use super::commit_latency::CommitLatency;
@@ -19,19 +21,15 @@ use super::leadership::Leadership;
 use super::prefetch::{MAX_LINK_COUNT, prefetch_links, prefetch_regions};
 use super::replica::{NodeCondition, Replica, SharedResources};
 use super::replica_set::ReplicaSet;
-use super::snapshot_jobs::{SnapshotJob, SnapshotUse};
 use super::takeover::{LargeRegions, MAX_VALUE_COUNT, count_values};
 use super::tick::{Checkout, Checkouts, RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use crate::context::Context;
 use crate::delay_meter::{DelayMeters, NodeDelays};
 use crate::error::{FatalError, PacketError};
-use crate::event::{CommitId, HostEventKind};
+use crate::event::CommitId;
 use crate::legacy::RecoveryReporter;
 use crate::local_regions::LocalRegions;
-use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionStatus, RequestId, RequestResult, get_group_id,
-};
-use crate::request::ReplyTo;
+use crate::message::{RegionStatus, RequestId, RequestResult, get_group_id};
 
 /// A backlog that is overdue by this much is applied even if the node is never idle.
 const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
@@ -153,74 +151,6 @@ impl RegionHost {
             || replica.is_some_and(|replica| replica.tick_outcomes.get_unresolved_start().is_some())
     }
 
-    /// Handles a commit, or postpones it if it has writes and the budget is spent.
-    fn receive_commit(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-        record: (LogId, Bytes),
-    ) -> Result<(), FatalError> {
-        if let Some(replica) = self.replicas.get_mut(region)
-            && (!replica.postponed_commits.is_empty()
-                || (context.slices.get_budget() == 0 && replica.get_next_apply_cost() > 0))
-        {
-            replica.postponed_commits.push_back(record);
-            context.slices.postpone_apply(region);
-            return Ok(());
-        }
-        self.handle_commit(context, region, record)
-    }
-
-    fn pop_postponed_commit(&mut self, region: RegionId) -> Option<(LogId, Bytes)> {
-        self.replicas.get_mut(region)?.postponed_commits.pop_front()
-    }
-
-    /// Gives the next waiting region its turn in the current slice. Returns whether there was one.
-    pub fn begin_next_turn(&mut self, context: &mut Context) -> Result<bool, FatalError> {
-        let Some(region) = context.slices.poll_applying_region() else {
-            let region = context.slices.poll_executing_region();
-            return Ok(region
-                .inspect(|&region| _ = self.replicas.mark_dirty(region))
-                .is_some());
-        };
-        while context.slices.get_budget() > 0
-            && let Some(record) = self.pop_postponed_commit(region)
-        {
-            self.handle_commit(context, region, record)?;
-        }
-        if let Some(replica) = self.replicas.get_mut(region)
-            && (!replica.postponed_commits.is_empty()
-                || replica.apply_backlog_slice(context, &mut self.shared)?)
-        {
-            context.slices.postpone_apply(region);
-        }
-        Ok(true)
-    }
-
-    fn handle_commit(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-        record: (LogId, Bytes),
-    ) -> Result<(), FatalError> {
-        let now = context.now.monotonic;
-        let Some(replica) = self.replicas.get_mut(region) else {
-            return Ok(());
-        };
-        if let Some(start) = replica.tick_outcomes.get_unresolved_start() {
-            self.commit_latency.record_sample(now - start.time);
-            if let Some(lateness) = start.lateness {
-                (self.delay_meters).record_tick(now, now - start.time + lateness);
-            }
-        }
-        let is_busy = self.frame_clock.is_busy(now);
-        replica.handle_commit(context, &mut self.shared, record, is_busy)?;
-        if replica.elected_term.is_some() {
-            self.replicas.mark_dirty(region);
-        }
-        Ok(())
-    }
-
     /// Lets each replica that has work propose and transmit. Returns whether there was any.
     pub fn advance_dirty_replicas(&mut self, context: &mut Context) -> Result<bool, FatalError> {
         let has_work = (self.replicas)
@@ -290,101 +220,6 @@ impl RegionHost {
 
     fn mark_leader_dirty(&mut self, region: RegionId) -> Option<&mut Leadership> {
         self.replicas.mark_dirty(region)?.leadership.as_deref_mut()
-    }
-
-    pub fn handle_event(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-        event: GroupEvent,
-    ) -> Result<(), FatalError> {
-        if let GroupEvent::Committed { id, data, .. } = event {
-            return self.receive_commit(context, region, (id, data));
-        }
-        self.apply_backlog(context, region)?;
-        match (event, self.replicas.mark_dirty(region)) {
-            (GroupEvent::StateLoaded { index, data, .. }, _) => {
-                let state = RegionState::decode_snapshot(&data).map_err(|source| {
-                    FatalError::InvalidSnapshot {
-                        region,
-                        index,
-                        source,
-                    }
-                })?;
-                self.load_state(context, region, state);
-            }
-            (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
-                replica.elected_term = Some(term);
-                (self.recovery_reporter).observe_leadership(&replica.state, term);
-            }
-            (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
-            (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
-                if let Some(leadership) = &mut replica.leadership {
-                    leadership.finish_reads(context, &replica.state, token);
-                }
-            }
-            (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
-                // Every replica of a growing region takes snapshots to compact its log.
-                let allowance = (self.large_regions).update_region(region, Some(&replica.state));
-                context.replication.set_stall_allowance(allowance);
-                let (jobs, snapshot) = (
-                    &mut self.shared.snapshot_jobs,
-                    replica.state.capture_snapshot(),
-                );
-                jobs.start_job(context, snapshot, SnapshotUse::Replication(request));
-            }
-            (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
-                replica.discard_history(context);
-                self.replicas.remove(region);
-                self.shared.cut_retention.recount_region(region, None);
-                if context.routes.get_view().removals.is_deleted(region) {
-                    FailureHistory::delete_history(context, region);
-                }
-                let allowance = self.large_regions.update_region(region, None);
-                context.replication.set_stall_allowance(allowance);
-                context.emit_event(region, HostEventKind::ReplicaRemoved);
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
-        let allowance = self.large_regions.update_region(region, Some(&state));
-        context.replication.set_stall_allowance(allowance);
-        if let Some(replica) = self.replicas.mark_dirty(region) {
-            replica.discard_history(context);
-            replica.state = state;
-            return;
-        }
-        let failures = self.recovered_failures.remove(&region).unwrap_or_default();
-        (self.replicas).insert(region, Replica::new(context, state, failures));
-        context.emit_event(region, HostEventKind::ReplicaAssigned);
-    }
-
-    pub fn handle_request(
-        &mut self,
-        context: &mut Context,
-        reply_to: ReplyTo,
-        region: RegionId,
-        request: AnyRegionRequest,
-    ) -> Result<(), FatalError> {
-        if !request.get_commands().is_empty() {
-            if let Some(replica) = self.replicas.get_mut(region) {
-                replica.apply_backlog(context, &mut self.shared)?;
-            }
-        // An audit reaches all regions at once. Its cut is read only after the marker is applied.
-        } else if !matches!(
-            request,
-            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(..))
-        ) {
-            self.apply_backlog(context, region)?;
-        }
-        match self.replicas.mark_dirty(region) {
-            Some(replica) => replica.handle_request(context, &mut self.shared, reply_to, request),
-            None => context.redirect_origin(reply_to, get_group_id(region)),
-        }
-        Ok(())
     }
 
     /// Passes the result of its request to the leader of `region`.
@@ -502,7 +337,7 @@ impl RegionHost {
         while let Some((epoch, regions)) = self.shared.cut_retention.pop_expired_epoch(now) {
             for region in regions {
                 let state = self.replicas.get_mut(region).map(|replica| {
-                    replica.state.release_cut_snapshots(epoch);
+                    replica.release_cut_snapshots(epoch);
                     &replica.state
                 });
                 self.shared.cut_retention.recount_region(region, state);
@@ -524,21 +359,6 @@ impl RegionHost {
         (self.replicas.get_mut(region)).map_or(Ok(0), |replica| {
             replica.apply_backlog_part(context, &mut self.shared, STEP_BYTES)
         })
-    }
-
-    /// Applies every record of `region` that has committed.
-    fn apply_backlog(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
-        while let Some(record) = self.pop_postponed_commit(region) {
-            self.handle_commit(context, region, record)?;
-        }
-        match self.replicas.get_mut(region) {
-            Some(replica) => replica.apply_backlog(context, &mut self.shared),
-            None => Ok(()),
-        }
-    }
-
-    pub fn poll_snapshot_job(&mut self) -> Option<SnapshotJob> {
-        self.shared.snapshot_jobs.poll_job()
     }
 
     /// Reports to the account registry, if that is due.

@@ -63,20 +63,29 @@ pub(super) struct Leadership {
     pub handover: Handover,
 }
 
+pub(super) fn build_ledger_config(context: &Context) -> LedgerConfig {
+    let tuning = context.config.tuning;
+    LedgerConfig {
+        field_checkpoint_interval: Duration::from_millis(tuning.field_checkpoint_interval_ms),
+        delta_frames: tuning.delta_frames,
+        rate_matching: tuning.rate_matching,
+        clock_rate: context.config.clock_rate,
+        ..LedgerConfig::default()
+    }
+}
+
 impl Leadership {
-    pub fn new(context: &mut Context, state: &RegionState, term: u64) -> Self {
-        let tuning = context.config.tuning;
-        let config = LedgerConfig {
-            field_checkpoint_interval: Duration::from_millis(tuning.field_checkpoint_interval_ms),
-            delta_frames: tuning.delta_frames,
-            rate_matching: tuning.rate_matching,
-            clock_rate: context.config.clock_rate,
-            ..LedgerConfig::default()
-        };
+    /// `leader` must have been created from `state`.
+    pub fn new(
+        context: &mut Context,
+        state: &RegionState,
+        mut leader: Box<RegionLeader>,
+        term: u64,
+    ) -> Self {
+        let config = build_ledger_config(context);
         let mut clock = GroupClock::new(get_group_id(state.get_id()));
         let time_range_ms =
             clock.compute_median_range_ms(context.now, &context.peer_clocks, &context.replication);
-        let mut leader = Box::new(RegionLeader::new(state, config));
         leader.continue_history(HistoryContext {
             recovery_count: count_lossy_recoveries(term),
             is_unreplicated: context.config.seed_peers.is_empty(),

@@ -5,6 +5,7 @@
 
 mod account_gate;
 mod account_search;
+mod background_job;
 mod backlog;
 mod cell_reads;
 mod changes;
@@ -27,6 +28,7 @@ mod reads;
 mod replica;
 mod replica_set;
 mod snapshot_jobs;
+mod state_jobs;
 mod status;
 mod takeover;
 mod tick;
@@ -35,6 +37,6 @@ mod view_gate;
 mod write_queue;
 mod writes;
 
+pub use self::background_job::BackgroundJob;
 pub(crate) use self::host::RegionHost;
-pub use self::snapshot_jobs::SnapshotJob;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};

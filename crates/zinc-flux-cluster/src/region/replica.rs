@@ -3,22 +3,26 @@
 //! Invariant: speculative state exists only inside a [`Leadership`], which is created from the
 //! committed state and dropped with its term.
 
+mod jobs;
+
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{RegionPhase, RegionState};
+use zinc_flux_ledger::{AppliedRecord, RegionLeader, RegionPhase, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{LogId, NodeId};
+use zinc_flux_replication::{GroupEvent, LogId, NodeId};
 
-use super::backlog::{Backlog, BacklogQueue, STEP_BYTES};
+use self::jobs::RunningJob;
+use super::backlog::{Backlog, BacklogQueue, STEP_BYTES, apply_record};
 use super::cut_pacing::SnapshotPacer;
 use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
-use super::leadership::Leadership;
+use super::leadership::{Leadership, build_ledger_config};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
+use super::state_jobs::StateJobs;
 use super::takeover::{TakeoverBudget, is_large_region};
 use super::tick_outcomes::TickOutcomes;
 use crate::context::Context;
@@ -32,8 +36,17 @@ use crate::request::ReplyTo;
 /// A tick is expected to commit within this time after it is due.
 const COMMIT_DELAY_MARGIN: Duration = Duration::from_millis(50);
 
+/// A leader whose frame waits for a job has a timeout in the past, which is postponed by this much.
+const BLOCKED_RETRY_DELAY: Duration = Duration::from_millis(8);
+
 /// The cost of applying a byte of a record, if that holds small commands.
 const APPLY_COST_PER_BYTE: usize = 4;
+
+/// An input that is handled in the order of the log.
+pub(super) enum OrderedInput {
+    Event(GroupEvent),
+    Request(ReplyTo, AnyRegionRequest),
+}
 
 /// The state of the node that applies to all its replicas.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -51,6 +64,7 @@ pub(super) struct SharedResources {
     pub frame_router: FrameRouter,
     pub cut_retention: CutRetention,
     pub snapshot_jobs: SnapshotJobs,
+    pub state_jobs: StateJobs,
     snapshot_pacer: SnapshotPacer,
     takeover_budget: TakeoverBudget,
 }
@@ -62,6 +76,15 @@ pub(super) struct Replica {
     /// The commits that a leader handles in a later slice, as if it had learned of them later. Every
     /// other event, and every request without commands, is handled after them.
     pub postponed_commits: VecDeque<(LogId, Bytes)>,
+    job: Option<Box<RunningJob>>,
+    /// Whether a job must apply the whole backlog before the replica takes another [`OrderedInput`].
+    pub is_blocked: bool,
+    /// The log index of the leader's record that is released once the replica is no longer blocked.
+    unreleased_index: Option<u64>,
+    /// The inputs that have arrived since it became blocked. They follow `postponed_commits`.
+    pub waiting_inputs: VecDeque<OrderedInput>,
+    /// Whether the state is about to be replaced or removed, so that no job may start.
+    is_discarded: bool,
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
@@ -79,6 +102,11 @@ impl Replica {
             state,
             backlog: Backlog::default(),
             postponed_commits: VecDeque::new(),
+            job: None,
+            is_blocked: false,
+            unreleased_index: None,
+            waiting_inputs: VecDeque::new(),
+            is_discarded: false,
             elected_term: None,
             leadership: None,
             tick_outcomes: TickOutcomes::default(),
@@ -101,18 +129,24 @@ impl Replica {
         context.slices.charge_cost(self.get_next_apply_cost());
         self.tick_outcomes.resolve_up_to(context, id);
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
-        let tick = (self.leadership.as_mut())
-            .and_then(|leadership| leadership.commit_queue.pop_committed(id.index));
-        if tick.as_ref().is_some_and(|tick| !tick.is_deferrable()) {
-            self.apply_backlog(context, shared)?;
-        }
-        let (mut may_defer, mut has_responses) = (self.elected_term.is_none(), false);
-        if let Some((tick, leadership)) = tick.zip(self.leadership.as_mut()) {
-            may_defer = tick.is_deferrable() && !leadership.has_change_readers();
-            has_responses = leadership.release_tick(context, &self.state, tick);
-        }
+        let commit_queue = (self.leadership.as_ref()).map(|leadership| &leadership.commit_queue);
+        let may_defer = match commit_queue.and_then(|queue| queue.is_deferrable(id.index)) {
+            Some(true) => !(self.leadership.as_deref()).is_some_and(Leadership::has_change_readers),
+            Some(false) => {
+                self.unreleased_index = Some(id.index);
+                return self.apply_backlog(context, shared);
+            }
+            None => self.elected_term.is_none(),
+        };
+        let has_responses = self.release_tick(context, id.index);
         if !may_defer || (has_responses && !is_busy) {
             return self.apply_backlog(context, shared);
+        }
+        if self.delegate_backlog(context, shared) {
+            // A leader whose jobs are too slow commits more slowly, which throttles its ticks.
+            self.is_blocked =
+                has_responses || (self.leadership.is_some() && shared.backlogs.is_full());
+            return Ok(());
         }
         let region = self.state.get_id();
         (self.backlog).schedule_apply(context, &mut shared.backlogs, region, has_responses);
@@ -122,6 +156,14 @@ impl Replica {
             context.slices.postpone_apply(region);
         }
         Ok(())
+    }
+
+    /// Releases the record at `index` if this leader has proposed it. Returns whether it has responses.
+    fn release_tick(&mut self, context: &mut Context, index: u64) -> bool {
+        self.leadership.as_mut().is_some_and(|leadership| {
+            (leadership.commit_queue.pop_committed(index))
+                .is_some_and(|tick| leadership.release_tick(context, &self.state, tick))
+        })
     }
 
     /// Returns the cost of the writes in the record that this leader expects to commit next.
@@ -142,16 +184,25 @@ impl Replica {
             let byte_count = self.apply_backlog_part(context, shared, max_bytes)?;
             context.slices.charge_cost(byte_count * APPLY_COST_PER_BYTE);
         }
-        Ok(self.backlog.needs_slices())
+        Ok(self.backlog.needs_slices() && self.job.is_none())
     }
 
-    /// Applies the committed records, and sends the responses that waited for them.
+    /// Applies the committed records, and sends the responses that waited for them. If a job applies
+    /// them, the replica is blocked instead.
     pub fn apply_backlog(
         &mut self,
         context: &mut Context,
         shared: &mut SharedResources,
     ) -> Result<(), FatalError> {
-        (self.apply_backlog_part(context, shared, usize::MAX)).map(drop)
+        self.apply_backlog_part(context, shared, usize::MAX)?;
+        self.is_blocked = !self.backlog.get_records().is_empty();
+        if !self.is_blocked
+            && let Some(index) = self.unreleased_index.take()
+            && self.release_tick(context, index)
+        {
+            self.send_released_responses(context);
+        }
+        Ok(())
     }
 
     /// Like [`apply_backlog`](Self::apply_backlog), until the records reach `max_bytes`. Returns their size.
@@ -161,43 +212,60 @@ impl Replica {
         shared: &mut SharedResources,
         max_bytes: usize,
     ) -> Result<usize, FatalError> {
+        if self.delegate_backlog(context, shared) {
+            return Ok(0);
+        }
         // A leader's responses need the whole backlog, which holds no commands.
         let max_bytes = if self.leadership.is_some() {
             usize::MAX
         } else {
             max_bytes
         };
+        self.configure_state();
+        let (queue, state) = (&mut shared.backlogs, &mut self.state);
+        let byte_count =
+            (self.backlog).apply_records(queue, state, max_bytes, |state, applied| {
+                let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
+                handle_applied(
+                    context,
+                    cuts,
+                    self.leadership.as_deref_mut(),
+                    state,
+                    &applied,
+                );
+            })?;
+        self.send_released_responses(context);
+        Ok(byte_count)
+    }
+
+    /// Sets what the next records retain.
+    fn configure_state(&mut self) {
         // A follower's snapshot only lets an export survive a failover.
         let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
         self.state.set_omits_cut_snapshots(omits_snapshots);
         let has_readers = (self.leadership.as_deref()).is_some_and(Leadership::has_change_readers);
         self.state.set_collects_evicted_commands(has_readers);
-        let (queue, state) = (&mut shared.backlogs, &mut self.state);
-        let byte_count =
-            (self.backlog).apply_records(queue, state, max_bytes, |state, applied| {
-                if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
-                    let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
-                    (shared.cut_retention).track_snapshot(now, state, marker.epoch, is_leader);
-                    (shared.snapshot_jobs).start_cut_job(
-                        context,
-                        state,
-                        marker.epoch,
-                        SnapshotUse::Retention,
-                    );
-                }
-                if let Some(leadership) = &mut self.leadership {
-                    leadership.handle_applied(context, state, &applied);
-                }
-            })?;
+    }
+
+    fn send_released_responses(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership {
             leadership.send_released_responses(context, &self.state);
         }
-        Ok(byte_count)
     }
 
-    /// Returns the state with its backlog, or `None` if a record of that is invalid.
+    /// Returns the state with every committed record, or `None` if one of them is invalid.
     pub fn get_current_state(&self) -> Option<Cow<'_, RegionState>> {
-        self.backlog.apply_to_copy(&self.state)
+        let backlog = (self.backlog.get_records().iter()).map(|(index, data)| (*index, data));
+        let postponed = (self.postponed_commits.iter()).map(|(id, data)| (id.index, data));
+        let waiting = self.waiting_inputs.iter().filter_map(|input| match input {
+            OrderedInput::Event(GroupEvent::Committed { id, data, .. }) => Some((id.index, data)),
+            _ => None,
+        });
+        let mut state = Cow::Borrowed(&self.state);
+        for (index, record) in backlog.chain(postponed).chain(waiting) {
+            apply_record(state.to_mut(), index, record).ok()?;
+        }
+        Some(state)
     }
 
     pub fn handle_request(
@@ -263,6 +331,7 @@ impl Replica {
 
     pub fn end_leadership(&mut self, context: &mut Context) {
         self.elected_term = None;
+        self.forget_term();
         self.release_from_host(context);
         if let Some(leadership) = self.leadership.take() {
             leadership.redirect_requests(context);
@@ -280,11 +349,14 @@ impl Replica {
         let now = context.now.monotonic;
         if let (None, Some(term)) = (&self.leadership, self.elected_term)
             && condition.is_world_running
+            && context.is_replicated(get_group_id(self.state.get_id()))
+            && !self.delegate_takeover(context, shared)
         {
             if let Err(retry_time) = shared.takeover_budget.charge_region(now, &self.state) {
                 return Ok(Some(retry_time));
             }
-            self.begin_leadership(context, condition, term);
+            let leader = RegionLeader::new(&self.state, build_ledger_config(context));
+            self.begin_leadership(context, condition, leader.into(), term);
         }
         self.update_host(context, condition);
         self.update_electability(context, condition);
@@ -296,7 +368,7 @@ impl Replica {
         while let Some(leadership) = &mut self.leadership {
             let (term, exchange) = (leadership.term, &mut leadership.exchange);
             (shared.frame_router).transmit_frames(context, term, exchange, &self.state);
-            if !exchange.needs_current_state(&self.state) {
+            if self.is_blocked || !exchange.needs_current_state(&self.state) {
                 break;
             }
             self.apply_backlog(context, shared)?;
@@ -310,6 +382,10 @@ impl Replica {
                 .into_iter()
                 .chain(probation_end_time))
             .min()
+            .map(|time| match self.is_blocked && time <= now {
+                true => now + BLOCKED_RETRY_DELAY,
+                false => time,
+            })
         }))
     }
 
@@ -325,13 +401,16 @@ impl Replica {
         self.leadership.as_deref().map(prefetch_struct);
     }
 
-    fn begin_leadership(&mut self, context: &mut Context, condition: NodeCondition, term: u64) {
-        if !context.is_replicated(get_group_id(self.state.get_id())) {
-            return;
-        }
+    fn begin_leadership(
+        &mut self,
+        context: &mut Context,
+        condition: NodeCondition,
+        leader: Box<RegionLeader>,
+        term: u64,
+    ) {
         // The whole log is applied, so a tick that has not been seen is not in it.
         (self.tick_outcomes).resolve_all(context, CommitOutcome::Discarded);
-        let mut leadership = Box::new(Leadership::new(context, &self.state, term));
+        let mut leadership = Box::new(Leadership::new(context, &self.state, leader, term));
         leadership.schedule.pause_deadline =
             self.failures.inherit_failures(context, &self.state, term);
         if condition.is_shutting_down {
@@ -410,5 +489,23 @@ impl Replica {
                 .replication
                 .set_host_ready(get_group_id(self.state.get_id()), is_electable);
         }
+    }
+}
+
+/// Acts on the contents of a record that `state` has applied.
+fn handle_applied(
+    context: &mut Context,
+    (cut_retention, snapshot_jobs): (&mut CutRetention, &mut SnapshotJobs),
+    leadership: Option<&mut Leadership>,
+    state: &mut RegionState,
+    applied: &AppliedRecord,
+) {
+    if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
+        let now = context.now.monotonic;
+        cut_retention.track_snapshot(now, state, marker.epoch, leadership.is_some());
+        snapshot_jobs.start_cut_job(context, state, marker.epoch, SnapshotUse::Retention);
+    }
+    if let Some(leadership) = leadership {
+        leadership.handle_applied(context, state, applied);
     }
 }

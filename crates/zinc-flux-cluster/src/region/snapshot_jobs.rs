@@ -21,8 +21,7 @@ pub(super) enum SnapshotUse {
     Read(ReplyTo, Range<usize>),
 }
 
-/// A snapshot to encode. Call [`encode`](Self::encode), then `NodeCore::finish_snapshot_job`.
-pub struct SnapshotJob {
+pub(super) struct SnapshotJob {
     snapshot: LazySnapshot,
     snapshot_use: SnapshotUse,
 }
@@ -33,7 +32,7 @@ impl SnapshotJob {
         self.snapshot.encode();
     }
 
-    pub(crate) fn finish(self, context: &mut Context) {
+    pub fn finish(self, context: &mut Context) {
         let bytes = self.snapshot.encode();
         match self.snapshot_use {
             SnapshotUse::Replication(request) => {

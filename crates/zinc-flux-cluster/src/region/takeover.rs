@@ -1,13 +1,16 @@
 //! Keeps the work on large regions from being mistaken for a failure.
 //!
-//! A new leader copies its region's cells under the node's lock. If one call copied every region of
-//! a failed node, peers would suspect this node too and take its regions over in turn. See
-//! `journal/wide-inputs.md`.
+//! A new leader copies its region under the node's lock, unless that has enough cells for a job. If one
+//! call copied every region of a failed node, peers would suspect this node too and take its regions
+//! over in turn. See `journal/wide-inputs.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zinc_flux_ledger::{RegionId, RegionState};
+
+use crate::context::Context;
+use crate::message::get_group_id;
 
 /// One call of `process` starts no further leadership or overdue backlog after this many cell values.
 pub(super) const MAX_VALUE_COUNT: usize = 1 << 20;
@@ -23,14 +26,23 @@ const VALUE_COUNT_PER_ACCOUNT: usize = 8;
 
 /// Returns the cost of copying or encoding `state`, in cell values.
 pub(super) fn count_values(state: &RegionState) -> usize {
-    state.count_stored_values()
-        + state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT
-        + state.count_departed_accounts()
+    state.count_stored_values() + count_account_values(state)
+}
+
+/// Returns the accounts' part of [`count_values`].
+pub(super) fn count_account_values(state: &RegionState) -> usize {
+    state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT + state.count_departed_accounts()
 }
 
 /// Returns whether copying or encoding `state` delays the node's other work noticeably.
 pub(super) fn is_large_region(state: &RegionState) -> bool {
     count_values(state) > MAX_VALUE_COUNT
+}
+
+/// Returns the time allowed for copying or encoding `value_count` cell values.
+fn compute_allowance(value_count: usize) -> Duration {
+    let step_count = value_count * COPY_STEP_COUNT / MAX_VALUE_COUNT;
+    COPY_DURATION * step_count as u32 / COPY_STEP_COUNT as u32
 }
 
 /// The regions that keep this node from answering its peers while it copies or encodes one of them.
@@ -40,15 +52,24 @@ pub(super) struct LargeRegions {
 }
 
 impl LargeRegions {
-    /// Records the size of `region`, or its removal, and returns the node's stall allowance.
-    pub fn update_region(&mut self, region: RegionId, state: Option<&RegionState>) -> Duration {
-        let step_count = state.map_or(0, count_values) * COPY_STEP_COUNT / MAX_VALUE_COUNT;
-        if step_count == 0 {
-            self.durations.remove(&region);
-        } else {
-            let duration = COPY_DURATION * step_count as u32 / COPY_STEP_COUNT as u32;
-            self.durations.insert(region, duration);
-        }
+    /// Sets the timeouts that follow from the size of `region`, or from its removal.
+    pub fn update_timeouts(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        state: Option<&RegionState>,
+    ) {
+        let group_allowance = compute_allowance(state.map_or(0, count_values));
+        (context.replication).set_group_allowance(get_group_id(region), group_allowance);
+        (context.replication).set_stall_allowance(self.update_region(region, state));
+    }
+
+    /// Returns the node's stall allowance. Only accounts count, because jobs do the work on cells.
+    fn update_region(&mut self, region: RegionId, state: Option<&RegionState>) -> Duration {
+        match compute_allowance(state.map_or(0, count_account_values)) {
+            Duration::ZERO => self.durations.remove(&region),
+            duration => self.durations.insert(region, duration),
+        };
         self.durations.values().copied().max().unwrap_or_default()
     }
 }
@@ -98,38 +119,32 @@ mod tests {
     }
 
     #[test]
-    fn stall_allowance_follows_the_largest_current_region() {
+    fn stall_allowance_follows_the_current_region_with_most_accounts() {
+        let create_state = |account_count: u64| {
+            let accounts = (0..account_count).map(|id| (AccountId(id), Default::default()));
+            let contents = RegionContents {
+                columns: vec![vec![1; MAX_VALUE_COUNT]],
+                accounts: accounts.collect(),
+                ..Default::default()
+            };
+            RegionState::new(&create_region(MAX_VALUE_COUNT).get_definition(), contents).unwrap()
+        };
         let mut regions = LargeRegions::default();
         let updates = [
-            (0, Some(1)),
-            (1, Some(16)),
-            (2, Some(8)),
-            (1, None),
+            (0, Some(0)),
+            (1, Some(2)),
             (2, Some(1)),
+            (1, None),
+            (2, Some(0)),
         ];
-        let allowances = updates.map(|(region, quarter_count)| {
-            let state = quarter_count.map(|count| create_region(count * MAX_VALUE_COUNT / 4));
+        let allowances = updates.map(|(region, factor)| {
+            let unit_count = (MAX_VALUE_COUNT / VALUE_COUNT_PER_ACCOUNT) as u64;
+            let state = factor.map(|factor| create_state(factor * unit_count));
             regions.update_region(RegionId(region), state.as_ref())
         });
         assert_eq!(
             allowances,
-            [0, 4, 4, 2, 0].map(|factor| COPY_DURATION * factor)
-        );
-    }
-
-    #[test]
-    fn accounts_count_towards_the_stall_allowance() {
-        let accounts =
-            (0..MAX_VALUE_COUNT as u64 / 4).map(|id| (AccountId(id), Default::default()));
-        let contents = RegionContents {
-            columns: vec![vec![1]],
-            accounts: accounts.collect(),
-            ..Default::default()
-        };
-        let state = RegionState::new(&create_region(1).get_definition(), contents).unwrap();
-        assert_eq!(
-            LargeRegions::default().update_region(RegionId(0), Some(&state)),
-            COPY_DURATION * 2
+            [0, 2, 2, 1, 0].map(|factor| COPY_DURATION * factor)
         );
     }
 

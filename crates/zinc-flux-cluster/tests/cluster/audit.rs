@@ -291,11 +291,11 @@ fn only_the_download_waits_for_a_snapshot_job() {
     cluster.run_for(Duration::from_millis(1500));
     let now = cluster.get_now();
     let jobs = Vec::from_iter(std::iter::from_fn(|| {
-        cluster.get_core(0).poll_snapshot_job()
+        cluster.get_core(0).poll_background_job()
     }));
     assert_eq!(jobs.len(), 3, "two cuts and one read");
     for job in jobs.into_iter().rev() {
-        cluster.get_core(0).finish_snapshot_job(now, job);
+        cluster.get_core(0).finish_background_job(now, job);
     }
     let Ok(Response::Region(RegionResponse::Snapshot(snapshot))) = cluster.wait_for_response(id)
     else {

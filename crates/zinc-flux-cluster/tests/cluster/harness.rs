@@ -64,6 +64,8 @@ pub struct TestNode {
     pub sync_latency: Duration,
     /// The node does not run for this long in every 100 ms, as with CPU steal.
     pub stall_ms: u128,
+    /// Whether the node's background jobs run. Otherwise they stay in its queue.
+    pub runs_jobs: bool,
     /// Every host event of this node.
     pub events: Vec<HostEvent>,
     /// The error of the wall clock with which the node handles packets and timers.
@@ -321,6 +323,7 @@ impl TestCluster {
             slow_paths,
             is_disk_stalled,
             sync_latency,
+            runs_jobs,
             ..
         } = &mut self.nodes[node as usize]
         else {
@@ -330,6 +333,10 @@ impl TestCluster {
             process.run_due_ticks(now, &self.tick_costs);
         }
         let core = &mut process.core;
+        while *runs_jobs && let Some(job) = core.poll_background_job() {
+            core.finish_background_job(now, job);
+            process.has_input = true;
+        }
         let is_syncing = process.batch.is_some() && !*is_disk_stalled && !sync_latency.is_zero();
         if !std::mem::take(&mut process.has_input)
             && !is_syncing

@@ -17,6 +17,7 @@ mod health;
 mod healthy_hosts;
 mod history;
 mod known_limits;
+mod large_regions;
 mod operator;
 mod outdated_views;
 mod physics_failures;

@@ -112,7 +112,7 @@ impl Peers {
             }
         }
         self.monitored_nodes = nodes;
-        self.pause_meter.deadline = self.get_next_timeout();
+        self.pause_meter.deadline = self.get_detector_timeout();
     }
 
     pub fn record_activity(&mut self, now: Duration, node: NodeId) {
@@ -146,14 +146,23 @@ impl Peers {
     pub fn mark_disconnected(&mut self, now: Duration, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.is_disconnected = true;
+            self.group_timeouts.expire_deadlines(now, node);
             if peer.detector.mark_unreachable(now) {
                 self.changes.push_back((node, PeerChange::Unreachable));
             }
         }
     }
 
-    /// Returns when `run_detectors` must run next.
+    /// Returns when `run_detectors` or `poll_expired_group` must run next.
     pub fn get_next_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            self.get_detector_timeout(),
+            self.group_timeouts.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn get_detector_timeout(&self) -> Option<Duration> {
         (self.monitored_nodes.iter())
             .map(|node| self.peers[node].detector.get_next_timeout())
             .min()
@@ -182,7 +191,7 @@ impl Peers {
                 }
             }
         }
-        self.pause_meter.deadline = self.get_next_timeout();
+        self.pause_meter.deadline = self.get_detector_timeout();
     }
 
     /// Probes `node` now if it is quiet. With another node's `shared_timeout`, both give up together.

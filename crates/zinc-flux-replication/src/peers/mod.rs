@@ -5,6 +5,7 @@
 //! previous acceptance, so a delayed message can never reinstate an older one. One handshake thus
 //! fences a restarted node for all groups that the two nodes share.
 
+mod group_timeouts;
 mod liveness;
 mod pauses;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::group_timeouts::GroupTimeouts;
 use self::pauses::PauseMeter;
 use crate::detector::FailureDetector;
 use crate::message::{GroupMessage, Hello, NodeCondition, NodeMessage};
@@ -60,8 +62,9 @@ pub(crate) struct Peers {
     pub changes: VecDeque<(NodeId, PeerChange)>,
     pub history: IncarnationHistory,
     pub incarnation: u64,
-    /// How long this node may be busy with one of its regions.
+    /// How long this node may be too busy to answer.
     pub stall_allowance: Duration,
+    group_timeouts: GroupTimeouts,
     pause_meter: PauseMeter,
     node_id: NodeId,
     peers: FxHashMap<NodeId, Peer>,
@@ -78,6 +81,7 @@ impl Peers {
             history,
             incarnation: random.u64(..),
             stall_allowance: Duration::ZERO,
+            group_timeouts: GroupTimeouts::default(),
             pause_meter: PauseMeter::default(),
             node_id,
             peers: FxHashMap::default(),

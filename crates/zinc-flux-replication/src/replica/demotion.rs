@@ -63,7 +63,13 @@ pub(super) fn find_demotion(
                     .is_some_and(|start_time| context.now >= start_time + max_probing_duration)
                 || (followers.is_below(&failed_voter, Readiness::Following)
                     && context.has_hung_disk(failed_voter.node));
-            let is_due = (is_unusable || context.has_peer_failed(failed_voter.node))
+            let (group, node) = (consensus.group, failed_voter.node);
+            let has_failed = context.has_peer_failed(node)
+                && (context
+                    .peers
+                    .get_remaining_allowance(context.now, group, node))
+                .is_zero();
+            let is_due = (is_unusable || has_failed)
                 && followers.is_replicating(
                     context,
                     consensus,

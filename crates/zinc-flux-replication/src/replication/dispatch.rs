@@ -107,12 +107,25 @@ impl Replication {
             if change == PeerChange::Restarted {
                 self.write_incarnation_history();
             }
+            let (now, peers) = (self.context.now, &mut self.context.peers);
+            peers.cancel_postponed_failovers(node);
             let replicas = self.groups.replicas.iter_mut();
             let groups = replicas.filter_map(|(&group, replica)| {
-                replica.handle_peer_change(node, change).then_some(group)
+                let is_postponed = change == PeerChange::Unreachable
+                    && replica.get_leader_node() == Some(node)
+                    && peers.postpone_failover(now, group, node);
+                (!is_postponed && replica.handle_peer_change(node, change)).then_some(group)
             });
             for group in groups.collect::<Vec<_>>() {
                 self.groups.mark_dirty(group);
+            }
+        }
+    }
+
+    pub(super) fn apply_group_timeouts(&mut self) {
+        while let Some((group, node)) = self.context.peers.poll_expired_group(self.context.now) {
+            if let Some(replica) = self.groups.mark_dirty(group) {
+                replica.handle_peer_change(node, PeerChange::Unreachable);
             }
         }
     }

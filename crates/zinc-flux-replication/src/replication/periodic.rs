@@ -126,7 +126,7 @@ impl Replication {
             context.peers.exchange_conditions(context.now, sync_meter);
         }
         let was_slow = context.slow_sync_start.is_some();
-        let timeout = SYNC_TIMEOUT + context.peers.stall_allowance;
+        let timeout = SYNC_TIMEOUT + context.peers.get_max_group_allowance();
         context.slow_sync_start = sync_meter.find_slow_sync(context.now, timeout);
         let is_slow = context.slow_sync_start.is_some();
         if is_slow != was_slow {

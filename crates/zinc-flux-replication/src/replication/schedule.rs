@@ -20,6 +20,7 @@ impl Replication {
         let context = &mut self.context;
         (context.peers).run_detectors(context.now, &context.disk.sync_meter);
         self.apply_peer_changes();
+        self.apply_group_timeouts();
         self.announce_frame();
         self.advance_dirty_replicas();
         (self.lazy_sender, self.context.disk.has_lazy_entries) = (None, false);
@@ -52,6 +53,11 @@ impl Replication {
         if std::mem::replace(&mut context.peers.stall_allowance, allowance) != allowance {
             (context.peers).exchange_conditions(context.now, &context.disk.sync_meter);
         }
+    }
+
+    /// Sets the silence of a node that `group` tolerates in any case. No other group is affected.
+    pub fn set_group_allowance(&mut self, group: GroupId, allowance: Duration) {
+        self.context.peers.set_group_allowance(group, allowance);
     }
 
     /// Checks at once that the leader of `group` runs, if this node follows it and it is quiet.

@@ -327,13 +327,13 @@ fn rejects_or_ignores_random_payloads() {
 }
 
 #[test]
-fn stall_allowance_lets_a_slow_restart_catch_up_from_the_log() {
+fn group_allowance_lets_a_slow_restart_catch_up_from_the_log() {
     for (extension_s, expected_snapshot_count) in [(0, 1), (3, 0)] {
         let mut cluster = Cluster::start(1, 3, 1, LAZY_DELAY);
         cluster.proposal_probability = 0.01;
         cluster
             .get_replication(NODES[0])
-            .set_stall_allowance(Duration::from_secs(extension_s));
+            .set_group_allowance(GROUP, Duration::from_secs(extension_s));
         cluster.stop_node(NODES[2], true);
         cluster.run_for(8000);
         cluster.start_node(NODES[2]);

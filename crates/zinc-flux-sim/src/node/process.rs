@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use zinc_flux_cluster::{
-    CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId, SnapshotJob,
+    BackgroundJob, CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId,
 };
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{NodeId, ReplicationCounters};
@@ -22,8 +22,8 @@ use super::host::Host;
 use super::{Environment, Input, NodeContext};
 use crate::FaultPath;
 
-/// The longest time that a snapshot job takes. Most take far less.
-const MAX_ENCODING_DURATION: Duration = Duration::from_millis(200);
+/// The longest time that a background job takes. Most take far less.
+const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
 
 const WORLD_ID: WorldId = WorldId(0x51_u128 << 120);
 const SEED_NODE_COUNT: u32 = 3;
@@ -40,7 +40,7 @@ pub(crate) struct Process {
     /// The batch in flight and the time at which its sync completes.
     pending_write: Option<(Duration, WriteBatch)>,
     /// The snapshots that are being encoded, each with the time at which that ends.
-    snapshot_jobs: Vec<(Duration, SnapshotJob)>,
+    background_jobs: Vec<(Duration, BackgroundJob)>,
     core_timeout: Duration,
     pending_replies: BTreeMap<RequestId, ReplySender>,
     /// Peers that connected to this process, which it can reach without their address.
@@ -75,6 +75,10 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         admission: environment.options.admission,
         link_events: true,
         min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
+        min_state_job_value_count: match environment.options.uses_state_jobs && index % 3 > 0 {
+            true => 0,
+            false => usize::MAX,
+        },
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
 }
@@ -123,7 +127,7 @@ impl Process {
             disk,
             writer,
             pending_write: None,
-            snapshot_jobs: Vec::new(),
+            background_jobs: Vec::new(),
             inbound_peers: FxHashSet::default(),
             core_timeout: context.time,
             pending_replies: BTreeMap::new(),
@@ -170,7 +174,7 @@ impl Process {
         let host_timeout = environment
             .load_start
             .map_or(Duration::MAX, |start| start + run_time);
-        (self.snapshot_jobs.iter().map(|&(end_time, _)| end_time))
+        (self.background_jobs.iter().map(|&(end_time, _)| end_time))
             .fold(self.core_timeout, Duration::min)
             .min(host_timeout)
             .min(self.get_sync_time(environment))
@@ -230,9 +234,9 @@ impl Process {
         let now = context.read_clocks(environment);
         self.finish_write(environment, context, now)?;
         for (_, job) in
-            (self.snapshot_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
+            (self.background_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
         {
-            self.core.finish_snapshot_job(now, job);
+            self.core.finish_background_job(now, job);
         }
         if environment.load_start.is_some() {
             self.host
@@ -253,9 +257,9 @@ impl Process {
             }
             return ControlFlow::Break(());
         }
-        while let Some(job) = self.core.poll_snapshot_job() {
-            let duration = MAX_ENCODING_DURATION.mul_f64(context.rng.f64().powi(4));
-            self.snapshot_jobs.push((context.time + duration, job));
+        while let Some(job) = self.core.poll_background_job() {
+            let duration = MAX_JOB_DURATION.mul_f64(context.rng.f64().powi(4));
+            self.background_jobs.push((context.time + duration, job));
         }
         self.begin_write(environment, context, now);
         self.collect_outputs(environment, context);

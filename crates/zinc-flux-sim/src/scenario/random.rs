@@ -128,6 +128,7 @@ fn randomize_options(options: &mut SimulationOptions, rng: &mut Rng) {
     options.max_tick_duration = Duration::from_millis(choose_value(rng, &[0, 2, 15]));
     options.tick_rollback_probability = choose_value(rng, &[0.0, 0.02, 0.2]);
     options.publishes_halo = rng.bool();
+    options.uses_state_jobs = rng.clone().fork().u8(..3) == 0;
     options.export_period = rng.u32(1..=3);
     let storage = &mut options.storage;
     storage.wal_max_bytes = choose_value(rng, &[128 << 10, 512 << 10, 2 << 20]);

@@ -25,7 +25,7 @@ const MAX_RESEND_BYTES: usize = 256 << 10;
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 /// A follower whose node is silent for longer catches up from a snapshot.
 const MAX_RETENTION_SILENCE: Duration = Duration::from_secs(5);
-/// Nodes with large regions, and so with a stall allowance, also take longer to restart.
+/// Nodes with large regions, and so with a group allowance, also take longer to restart.
 const RETENTION_ALLOWANCE_MULTIPLE: u32 = 4;
 
 /// What a leader knows of a follower, besides `raft`'s progress.
@@ -250,8 +250,8 @@ impl Followers {
 
     /// Returns the index up to which no follower needs entries.
     pub fn get_unneeded_index(&self, context: &Context, consensus: &Consensus) -> u64 {
-        let max_silence =
-            MAX_RETENTION_SILENCE.max(context.peers.stall_allowance * RETENTION_ALLOWANCE_MULTIPLE);
+        let allowance = context.peers.get_max_group_allowance();
+        let max_silence = MAX_RETENTION_SILENCE.max(allowance * RETENTION_ALLOWANCE_MULTIPLE);
         (self.followers.iter().map(|follower| follower.member))
             .filter(|member| context.peers.get_silence(context.now, member.node) < max_silence)
             .map(|member| consensus.get_progress(member.replica))

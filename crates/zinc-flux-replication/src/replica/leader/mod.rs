@@ -136,6 +136,7 @@ impl Leadership {
             .map(|voter| context.peers.get_silence(context.now, voter.node))
             .min();
         let start_time = context.now.saturating_sub(silence.unwrap_or_default());
-        context.now >= *self.quorum_lost_at.get_or_insert(start_time) + QUORUM_LOSS_TIMEOUT
+        let timeout = QUORUM_LOSS_TIMEOUT.max(context.peers.get_group_allowance(consensus.group));
+        context.now >= *self.quorum_lost_at.get_or_insert(start_time) + timeout
     }
 }

@@ -1,0 +1,276 @@
+//! Passes commits, other events and requests to a replica, in the order of its log.
+//!
+//! Invariant: an input that reads the state is handled after every earlier commit is applied. While a
+//! job applies them, it waits with the inputs behind it. The end of a term never waits, so a deposed
+//! leader proposes nothing.
+
+use bytes::Bytes;
+use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_replication::{GroupEvent, LogId};
+
+use super::RegionHost;
+use crate::context::Context;
+use crate::error::FatalError;
+use crate::event::HostEventKind;
+use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
+use crate::region::background_job::{BackgroundJob, JobKind};
+use crate::region::failure::FailureHistory;
+use crate::region::replica::{OrderedInput, Replica};
+use crate::region::snapshot_jobs::SnapshotUse;
+use crate::request::ReplyTo;
+
+/// Beyond this many waiting inputs, a request is refused with `Overloaded`.
+const MAX_WAITING_INPUT_COUNT: usize = 4096;
+
+impl RegionHost {
+    /// Handles a commit, or postpones it if it has writes and the budget is spent.
+    fn receive_commit(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        record: (LogId, Bytes),
+    ) -> Result<(), FatalError> {
+        if let Some(replica) = self.replicas.get_mut(region)
+            && (!replica.postponed_commits.is_empty()
+                || (context.slices.get_budget() == 0 && replica.get_next_apply_cost() > 0))
+        {
+            replica.postponed_commits.push_back(record);
+            context.slices.postpone_apply(region);
+            return Ok(());
+        }
+        self.handle_commit(context, region, record)
+    }
+
+    fn pop_postponed_commit(&mut self, region: RegionId) -> Option<(LogId, Bytes)> {
+        let replica = self.replicas.get_mut(region)?;
+        (replica.postponed_commits).pop_front_if(|_| !replica.is_blocked)
+    }
+
+    /// Gives the next waiting region its turn in the current slice. Returns whether there was one.
+    pub fn begin_next_turn(&mut self, context: &mut Context) -> Result<bool, FatalError> {
+        let Some(region) = context.slices.poll_applying_region() else {
+            let region = context.slices.poll_executing_region();
+            return Ok(region
+                .inspect(|&region| _ = self.replicas.mark_dirty(region))
+                .is_some());
+        };
+        while context.slices.get_budget() > 0
+            && let Some(record) = self.pop_postponed_commit(region)
+        {
+            self.handle_commit(context, region, record)?;
+        }
+        if let Some(replica) = self.replicas.get_mut(region)
+            && !replica.is_blocked
+            && (!replica.postponed_commits.is_empty()
+                || replica.apply_backlog_slice(context, &mut self.shared)?)
+        {
+            context.slices.postpone_apply(region);
+        }
+        Ok(true)
+    }
+
+    fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        record: (LogId, Bytes),
+    ) -> Result<(), FatalError> {
+        let now = context.now.monotonic;
+        let Some(replica) = self.replicas.get_mut(region) else {
+            return Ok(());
+        };
+        if let Some(start) = replica.tick_outcomes.get_unresolved_start() {
+            self.commit_latency.record_sample(now - start.time);
+            if let Some(lateness) = start.lateness {
+                (self.delay_meters).record_tick(now, now - start.time + lateness);
+            }
+        }
+        let is_busy = self.frame_clock.is_busy(now);
+        replica.handle_commit(context, &mut self.shared, record, is_busy)?;
+        if replica.elected_term.is_some() {
+            self.replicas.mark_dirty(region);
+        }
+        Ok(())
+    }
+
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        event: GroupEvent,
+    ) -> Result<(), FatalError> {
+        match event {
+            GroupEvent::LeadershipLost { .. } | GroupEvent::RouteChanged { .. } => {
+                self.apply_backlog(context, region)?;
+            }
+            GroupEvent::StateLoaded { .. } | GroupEvent::ReplicaRemoved { .. } => {
+                if let Some(replica) = self.replicas.get_mut(region) {
+                    replica.abandon_jobs(context, &mut self.shared)?;
+                }
+                self.resume_inputs(context, region)?;
+                self.apply_backlog(context, region)?;
+            }
+            _ => {
+                if !matches!(event, GroupEvent::Committed { .. }) {
+                    self.apply_backlog(context, region)?;
+                }
+                if let Some(replica) = self.find_blocked_replica(region) {
+                    replica.waiting_inputs.push_back(OrderedInput::Event(event));
+                    return Ok(());
+                }
+            }
+        }
+        if let GroupEvent::Committed { id, data, .. } = event {
+            return self.receive_commit(context, region, (id, data));
+        }
+        match (event, self.replicas.mark_dirty(region)) {
+            (GroupEvent::StateLoaded { index, data, .. }, _) => {
+                let state = RegionState::decode_snapshot(&data).map_err(|source| {
+                    FatalError::InvalidSnapshot {
+                        region,
+                        index,
+                        source,
+                    }
+                })?;
+                self.load_state(context, region, state);
+            }
+            (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
+                replica.elected_term = Some(term);
+                (self.recovery_reporter).observe_leadership(&replica.state, term);
+            }
+            (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
+            (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
+                if let Some(leadership) = &mut replica.leadership {
+                    leadership.finish_reads(context, &replica.state, token);
+                }
+            }
+            (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
+                // Every replica of a growing region takes snapshots to compact its log.
+                (self.large_regions).update_timeouts(context, region, Some(&replica.state));
+                let (jobs, snapshot) = (
+                    &mut self.shared.snapshot_jobs,
+                    replica.state.capture_snapshot(),
+                );
+                jobs.start_job(context, snapshot, SnapshotUse::Replication(request));
+            }
+            (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
+                replica.discard_history(context);
+                self.replicas.remove(region);
+                self.shared.cut_retention.recount_region(region, None);
+                if context.routes.get_view().removals.is_deleted(region) {
+                    FailureHistory::delete_history(context, region);
+                }
+                (self.large_regions).update_timeouts(context, region, None);
+                context.emit_event(region, HostEventKind::ReplicaRemoved);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
+        (self.large_regions).update_timeouts(context, region, Some(&state));
+        if let Some(replica) = self.replicas.mark_dirty(region) {
+            replica.discard_history(context);
+            replica.replace_state(state);
+            return;
+        }
+        let failures = self.recovered_failures.remove(&region).unwrap_or_default();
+        (self.replicas).insert(region, Replica::new(context, state, failures));
+        context.emit_event(region, HostEventKind::ReplicaAssigned);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        request: AnyRegionRequest,
+    ) -> Result<(), FatalError> {
+        // Commands run on the speculative state. An audit reaches all regions at once, and its cut is
+        // read only after the marker is applied.
+        if request.get_commands().is_empty()
+            && !matches!(
+                request,
+                AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(..))
+            )
+        {
+            self.apply_backlog(context, region)?;
+            if let Some(replica) = self.find_blocked_replica(region) {
+                if replica.waiting_inputs.len() >= MAX_WAITING_INPUT_COUNT {
+                    context.respond(reply_to, Err(RequestError::Overloaded));
+                } else {
+                    (replica.waiting_inputs).push_back(OrderedInput::Request(reply_to, request));
+                }
+                return Ok(());
+            }
+        } else if !request.get_commands().is_empty()
+            && let Some(replica) = self.replicas.get_mut(region)
+        {
+            replica.apply_backlog_part(context, &mut self.shared, usize::MAX)?;
+        }
+        match self.replicas.mark_dirty(region) {
+            Some(replica) => replica.handle_request(context, &mut self.shared, reply_to, request),
+            None => context.redirect_origin(reply_to, get_group_id(region)),
+        }
+        Ok(())
+    }
+
+    /// Applies every record of `region` that has committed, or blocks its replica.
+    fn apply_backlog(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
+        while let Some(record) = self.pop_postponed_commit(region) {
+            self.handle_commit(context, region, record)?;
+        }
+        match self.replicas.get_mut(region) {
+            Some(replica) => replica.apply_backlog(context, &mut self.shared),
+            None => Ok(()),
+        }
+    }
+
+    fn find_blocked_replica(&mut self, region: RegionId) -> Option<&mut Replica> {
+        (self.replicas.get_mut(region)).filter(|replica| replica.is_blocked)
+    }
+
+    /// Handles the waiting inputs of `region` again, so that they wait anew if one blocks it.
+    fn resume_inputs(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
+        let Some(replica) = self.replicas.mark_dirty(region) else {
+            return Ok(());
+        };
+        if !replica.postponed_commits.is_empty() {
+            context.slices.postpone_apply(region);
+        }
+        for input in std::mem::take(&mut replica.waiting_inputs) {
+            match input {
+                OrderedInput::Event(event) => self.handle_event(context, region, event)?,
+                OrderedInput::Request(reply_to, request) => {
+                    self.handle_request(context, reply_to, region, request)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        job: BackgroundJob,
+    ) -> Result<(), FatalError> {
+        match job.0 {
+            JobKind::Snapshot(job) => job.finish(context),
+            JobKind::State(job) => {
+                let region = job.region;
+                if let Some(replica) = self.replicas.get_mut(region) {
+                    replica.finish_job(context, self.condition, &mut self.shared, job)?;
+                    self.resume_inputs(context, region)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
+        let state_job = self.shared.state_jobs.poll_job().map(JobKind::State);
+        let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
+        state_job.or_else(poll_snapshot_job).map(BackgroundJob)
+    }
+}

@@ -1,0 +1,155 @@
+//! Starts and finishes the [state jobs](crate::region::state_jobs) of one replica.
+//!
+//! Invariant: a replica has at most one job, and its state applies no record while that runs. A blocked
+//! replica has a job, and takes no commit, so it waits for at most two.
+
+use zinc_flux_ledger::RegionState;
+use zinc_flux_replication::GroupEvent;
+
+use super::{NodeCondition, OrderedInput, Replica, SharedResources, handle_applied};
+use crate::context::Context;
+use crate::error::FatalError;
+use crate::message::get_group_id;
+use crate::region::leadership::build_ledger_config;
+use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
+
+/// A backlog needs a job from one byte per this many of `min_state_job_value_count` values.
+const VALUES_PER_BACKLOG_BYTE: usize = 2;
+
+pub(super) struct RunningJob {
+    id: u64,
+    is_takeover: bool,
+    /// The epoch up to which the replica has released its cut snapshots since the job's clone.
+    released_epoch: u64,
+}
+
+impl Replica {
+    fn start_job(&mut self, shared: &mut SharedResources, task: StateTask) {
+        self.job = Some(Box::new(RunningJob {
+            is_takeover: matches!(task, StateTask::CreateLeader(_)),
+            id: shared.state_jobs.start_job(self.state.clone(), task),
+            released_epoch: 0,
+        }));
+    }
+
+    /// Returns whether a job applies the backlog, and starts one if the backlog needs it.
+    pub(super) fn delegate_backlog(
+        &mut self,
+        context: &Context,
+        shared: &mut SharedResources,
+    ) -> bool {
+        if self.backlog.get_records().is_empty() {
+            return false;
+        }
+        let permits_job = !self.is_discarded && shared.backlogs.permits_jobs();
+        (self.job).take_if(|job| job.is_takeover || !(permits_job || self.is_blocked));
+        let min_bytes = context.config.min_state_job_value_count / VALUES_PER_BACKLOG_BYTE;
+        if self.job.is_none()
+            && permits_job
+            && self.backlog.count_bytes() >= min_bytes
+            && is_job_worthwhile(&context.config, &self.state)
+        {
+            self.configure_state();
+            self.start_job(
+                shared,
+                StateTask::Apply(self.backlog.get_records().to_vec()),
+            );
+        }
+        if self.job.is_some() {
+            (self.backlog).cancel_apply(&mut shared.backlogs, self.state.get_id());
+        }
+        self.job.is_some()
+    }
+
+    /// Returns whether the leadership waits for a job, and starts one if the takeover needs it.
+    pub(super) fn delegate_takeover(
+        &mut self,
+        context: &Context,
+        shared: &mut SharedResources,
+    ) -> bool {
+        if self.job.is_none() && is_job_worthwhile(&context.config, &self.state) {
+            self.start_job(
+                shared,
+                StateTask::CreateLeader(build_ledger_config(context)),
+            );
+        }
+        self.job.is_some()
+    }
+
+    /// Drops the job and the waiting events that belong to a term which has ended.
+    pub(super) fn forget_term(&mut self) {
+        self.job.take_if(|job| job.is_takeover);
+        self.unreleased_index = None;
+        self.waiting_inputs.retain(|input| {
+            use GroupEvent::{LeadershipAcquired, ReadReady};
+            !matches!(
+                input,
+                OrderedInput::Event(LeadershipAcquired { .. } | ReadReady { .. })
+            )
+        });
+    }
+
+    /// Applies every record under the lock from now on, until the state is replaced.
+    pub fn abandon_jobs(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<(), FatalError> {
+        (self.job, self.is_discarded) = (None, true);
+        self.apply_backlog(context, shared)
+    }
+
+    /// Replaces the state, after [`abandon_jobs`](Self::abandon_jobs).
+    pub fn replace_state(&mut self, state: RegionState) {
+        (self.state, self.is_discarded) = (state, false);
+    }
+
+    pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
+        self.state.release_cut_snapshots(last_epoch);
+        if let Some(job) = &mut self.job {
+            job.released_epoch = job.released_epoch.max(last_epoch);
+        }
+    }
+
+    /// Uses the result of `job`, unless the replica no longer waits for it.
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        condition: NodeCondition,
+        shared: &mut SharedResources,
+        job: StateJob,
+    ) -> Result<(), FatalError> {
+        let Some(running_job) = self.job.take_if(|running_job| running_job.id == job.id) else {
+            return Ok(());
+        };
+        let region = job.region;
+        match job.into_output()? {
+            StateOutput::Applied(state, summaries) => {
+                let previous_state = std::mem::replace(&mut self.state, *state);
+                (shared.state_jobs).start_job(previous_state, StateTask::Drop);
+                self.state.release_cut_snapshots(running_job.released_epoch);
+                (self.backlog).remove_records(&mut shared.backlogs, summaries.len());
+                for applied in &summaries {
+                    let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
+                    let leadership = self.leadership.as_deref_mut();
+                    handle_applied(context, cuts, leadership, &mut self.state, applied);
+                }
+            }
+            StateOutput::Leader(leader) => {
+                if let Some(term) = self.elected_term
+                    && context.is_replicated(get_group_id(region))
+                {
+                    self.begin_leadership(context, condition, leader, term);
+                }
+            }
+            StateOutput::Dropped => {}
+        }
+        if self.is_blocked {
+            return self.apply_backlog(context, shared);
+        }
+        if !self.backlog.get_records().is_empty() && !self.delegate_backlog(context, shared) {
+            (self.backlog).schedule_apply(context, &mut shared.backlogs, region, false);
+        }
+        Ok(())
+    }
+}
