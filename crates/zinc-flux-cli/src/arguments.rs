@@ -287,8 +287,8 @@ pub struct RunArguments {
     /// Override the file's clock_rate
     #[arg(long, value_name = "R")]
     pub clock_rate: Option<f64>,
-    /// The number of threads that run ticks
-    #[arg(long, value_name = "N", default_value = "1")]
+    /// The number of threads that run ticks. Ticks of over 16 ms leave one of them to shorter ones
+    #[arg(long, value_name = "N", default_value = "2")]
     pub threads: NonZeroUsize,
     /// The format of the log on standard error. RUST_LOG sets its level
     #[arg(long, value_enum, default_value = "text")]

@@ -380,10 +380,10 @@ fn measure_failover_beside_large_region(moves_large_region: bool) -> Duration {
 }
 
 #[test]
-fn large_region_lengthens_the_timeout_only_while_the_node_holds_it() {
+fn large_region_never_lengthens_the_timeout_of_a_small_one() {
     let durations = [false, true].map(measure_failover_beside_large_region);
     assert!(
-        durations[0] > Duration::from_millis(900) && durations[1] <= Duration::from_millis(150),
+        (durations.iter()).all(|&duration| duration <= Duration::from_millis(150)),
         "{durations:?}"
     );
 }

@@ -258,7 +258,13 @@ impl Process {
             return ControlFlow::Break(());
         }
         while let Some(job) = self.core.poll_background_job() {
-            let duration = MAX_JOB_DURATION.mul_f64(context.rng.f64().powi(4));
+            // With a job for every record, the mean must stay well below a frame.
+            let exponent = if environment.options.uses_state_jobs {
+                100
+            } else {
+                4
+            };
+            let duration = MAX_JOB_DURATION.mul_f64(context.rng.f64().powi(exponent));
             self.background_jobs.push((context.time + duration, job));
         }
         self.begin_write(environment, context, now);

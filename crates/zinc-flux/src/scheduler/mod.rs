@@ -64,7 +64,8 @@ pub struct TickContext {
 /// The settings of [`run_scheduler`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SchedulerOptions {
-    /// The number of regions that can tick at the same time. 0 counts as 1.
+    /// The number of regions that can tick at the same time. 0 counts as 1. From 2 on, ticks of over
+    /// 16 ms leave one thread to the shorter ones.
     pub thread_count: usize,
     /// A monotonic time at which a frame begins. By default frames start on whole seconds of Unix
     /// time and then follow the node's replica set, so that their records share syncs.

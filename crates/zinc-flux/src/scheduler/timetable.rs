@@ -3,6 +3,7 @@
 //! Invariant: ticks are due on a fixed grid, so lateness does not accumulate, and missed ticks are
 //! skipped, not run in a burst. Slow regions are due at the start of a 60 Hz frame, where they
 //! share a wake-up and a sync with faster ones, and are spread over the frames of their period.
+//! While some regions' ticks are short, long ones leave a thread to them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,8 @@ const FRAME_HZ: f64 = 60.0;
 const REGIONS_PER_PHASE: usize = 4;
 /// Its multiples modulo 1 are evenly spread for any count.
 const INVERSE_GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+/// A tick is long if the region's previous one took this long, or if it is the first.
+const MIN_LONG_TICK_DURATION: Duration = Duration::from_millis(16);
 
 pub(super) struct Timetable {
     /// The monotonic time of frame 0 in seconds, possibly negative.
@@ -24,6 +27,11 @@ pub(super) struct Timetable {
     regions: BTreeMap<RegionId, RegionTiming>,
     /// The regions that are not ticking now, by due time.
     queue: BTreeSet<(Duration, RegionId)>,
+    /// The regions whose next tick is expected to be short.
+    short_regions: BTreeSet<RegionId>,
+    /// The regions whose long tick is running.
+    running_long_regions: Vec<RegionId>,
+    max_long_tick_count: usize,
 }
 
 struct RegionTiming {
@@ -36,12 +44,15 @@ struct RegionTiming {
 }
 
 impl Timetable {
-    pub fn new(origin_s: f64, clock_rate: f64) -> Self {
+    pub fn new(origin_s: f64, clock_rate: f64, thread_count: usize) -> Self {
         Self {
             origin_s,
             clock_rate,
             regions: BTreeMap::new(),
             queue: BTreeSet::new(),
+            short_regions: BTreeSet::new(),
+            running_long_regions: Vec::new(),
+            max_long_tick_count: thread_count.max(2) - 1,
         }
     }
 
@@ -94,20 +105,47 @@ impl Timetable {
     }
 
     pub fn remove_region(&mut self, region: RegionId) {
+        self.short_regions.remove(&region);
         if let Some(timing) = self.regions.remove(&region) {
             self.queue.remove(&(timing.due_time, region));
         }
     }
 
     pub fn get_next_due_time(&self) -> Option<Duration> {
-        self.queue.first().map(|&(due_time, _)| due_time)
+        self.find_next_tick().map(|(due_time, _)| due_time)
+    }
+
+    /// Returns the earliest tick that may begin.
+    fn find_next_tick(&self) -> Option<(Duration, RegionId)> {
+        let permits_long_tick = self.short_regions.is_empty()
+            || self.running_long_regions.len() < self.max_long_tick_count;
+        (self.queue.iter().copied()).find(|&(_, region)| permits_long_tick || !self.is_long(region))
+    }
+
+    pub fn is_long(&self, region: RegionId) -> bool {
+        !self.short_regions.contains(&region)
+    }
+
+    /// Stops counting the tick of `region` as running, because it has returned or hangs.
+    pub fn release_thread(&mut self, region: RegionId) {
+        self.running_long_regions.retain(|&other| other != region);
+    }
+
+    /// Records that a tick of `region` took `duration` of real time.
+    pub fn record_duration(&mut self, region: RegionId, duration: Duration) {
+        match duration < MIN_LONG_TICK_DURATION {
+            true => self.short_regions.insert(region),
+            false => self.short_regions.remove(&region),
+        };
     }
 
     /// Takes the earliest due tick. Its region is not due again before `finish_tick`.
     pub fn take_due_tick(&mut self, now: Duration) -> Option<TickContext> {
-        self.get_next_due_time()
-            .filter(|&due_time| due_time <= now)?;
-        let (due_time, region) = self.queue.pop_first()?;
+        let (due_time, region) = self.find_next_tick().filter(|&(time, _)| time <= now)?;
+        self.queue.remove(&(due_time, region));
+        if self.is_long(region) {
+            self.running_long_regions.push(region);
+        }
         let timing = self.regions.get_mut(&region)?;
         let late_tick_count = ((now - due_time).as_secs_f64() / timing.period_s).floor();
         let scheduled_time =
@@ -153,7 +191,7 @@ mod tests {
     use super::*;
 
     fn build_timetable(clock_rate: f64, rates_hz: &[f64]) -> Timetable {
-        let mut timetable = Timetable::new(-0.25, clock_rate);
+        let mut timetable = Timetable::new(-0.25, clock_rate, 2);
         for (region, &tick_hz) in (0..).map(RegionId).zip(rates_hz) {
             timetable.set_tick_rate(Duration::ZERO, region, TickRate::from_hz(tick_hz).unwrap());
         }
@@ -228,6 +266,22 @@ mod tests {
                 .skipped_tick_count,
             60
         );
+    }
+
+    #[test]
+    fn long_ticks_leave_a_thread_only_while_a_region_has_short_ones() {
+        let mut timetable = build_timetable(1.0, &[1.0, 1.0, 1.0, 60.0]);
+        timetable.record_duration(RegionId(3), Duration::from_millis(1));
+        let now = Duration::from_millis(17);
+        let take_region = |timetable: &mut Timetable| Some(timetable.take_due_tick(now)?.region.0);
+        let regions = [(); 3].map(|()| take_region(&mut timetable));
+        assert_eq!(regions, [Some(0), Some(3), None]);
+        assert_eq!(timetable.get_next_due_time(), None);
+        timetable.release_thread(RegionId(0));
+        let regions = [(); 2].map(|()| take_region(&mut timetable));
+        assert_eq!(regions, [Some(1), None]);
+        timetable.record_duration(RegionId(3), MIN_LONG_TICK_DURATION);
+        assert_eq!(take_region(&mut timetable), Some(2));
     }
 
     #[test]

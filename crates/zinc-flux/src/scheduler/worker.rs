@@ -5,7 +5,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::{HostEvent, HostEventKind};
@@ -57,7 +57,7 @@ impl<K: Kernel> WorkerPool<K> {
             .frame_origin
             .map_or(second_start_s, |origin| origin.as_secs_f64());
         let state = PoolState {
-            timetable: Timetable::new(origin_s, node.get_config().clock_rate),
+            timetable: Timetable::new(origin_s, node.get_config().clock_rate, options.thread_count),
             leaderships: FxHashMap::default(),
             running_ticks: Vec::new(),
             events: Vec::new(),
@@ -80,15 +80,26 @@ impl<K: Kernel> WorkerPool<K> {
     }
 
     fn count_responsive_workers(&self, state: &PoolState<KernelState<K>>) -> usize {
+        let hung_ticks = (state.running_ticks.iter()).filter(|tick| self.is_hung(tick));
+        state.worker_count - hung_ticks.count()
+    }
+
+    fn is_hung(&self, tick: &TickContext) -> bool {
         let timeout = Duration::from_millis(self.node.get_config().open_tick_timeout_ms);
-        let is_hung =
-            |tick: &&TickContext| self.node.get_time().monotonic > tick.start_time + timeout;
-        state.worker_count - state.running_ticks.iter().filter(is_hung).count()
+        self.node.get_time().monotonic > tick.start_time + timeout
     }
 
     /// Starts threads until `thread_count` of them are not hung.
     pub fn spawn_missing_workers(self: &Arc<Self>) {
         let mut state = self.lock_state();
+        let PoolState {
+            timetable,
+            running_ticks,
+            ..
+        } = &mut *state;
+        for tick in running_ticks.iter().filter(|tick| self.is_hung(tick)) {
+            timetable.release_thread(tick.region);
+        }
         for _ in self.count_responsive_workers(&state)..self.options.thread_count.max(1) {
             let pool = self.clone();
             match std::thread::Builder::new()
@@ -214,20 +225,29 @@ impl<K: Kernel> WorkerPool<K> {
             if state.parked_worker_count > 0 && state.timer_deadline.is_none() {
                 self.work_available.notify_one();
             }
+            // The ticks in the batch would otherwise be replicated only after this one.
+            let needs_flush = kernel_state.is_some() && state.timetable.is_long(context.region);
             drop(state);
+            batch.take_if(|_| needs_flush);
+            let start_time = Instant::now();
             let has_begun = self.run_tick(
                 batch.get_or_insert_with(|| self.node.begin_batch()),
                 &mut kernel_state,
                 &context,
             );
+            let duration = start_time.elapsed();
             state = self.lock_state();
             state.running_ticks.retain(|tick| *tick != context);
+            state.timetable.release_thread(context.region);
             let leadership = state.leaderships.get_mut(&context.region);
             if let Some(leadership) =
                 leadership.filter(|leadership| leadership.serial_number == serial_number)
             {
                 leadership.kernel_state = kernel_state;
                 state.timetable.finish_tick(&context, has_begun);
+                if has_begun {
+                    state.timetable.record_duration(context.region, duration);
+                }
             }
             now = self.node.get_time().monotonic;
         }
