@@ -75,7 +75,9 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         admission: environment.options.admission,
         link_events: true,
         min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
-        min_state_job_value_count: match environment.options.uses_state_jobs && index % 3 > 0 {
+        min_state_job_value_count: match environment.options.uses_state_jobs
+            && !index.is_multiple_of(3)
+        {
             true => 0,
             false => usize::MAX,
         },
