@@ -31,6 +31,7 @@ pub(super) struct Input {
     pub requires_drain: bool,
     /// Whether the stream is in the reader's queue.
     pub is_queued: bool,
+    pub previous_read_bytes: usize,
     has_ended: bool,
     session: Session,
     encoding: StreamEncoding,
@@ -51,6 +52,7 @@ impl Input {
             is_readable: true,
             requires_drain: true,
             is_queued: false,
+            previous_read_bytes: 0,
             has_ended: false,
             session,
             next_index: 0,
@@ -102,6 +104,7 @@ impl Input {
             }
         };
         self.has_messages = self.encoding.has_message(&self.bytes, start);
+        self.previous_read_bytes = byte_count;
         Some(byte_count)
     }
 

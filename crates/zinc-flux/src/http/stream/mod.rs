@@ -17,7 +17,7 @@ mod socket;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,7 @@ pub(super) struct CommandStreams {
     reader: Mutex<Reader>,
     replies: Arc<ReplyQueue>,
     new_streams: mpsc::Sender<Input>,
+    reader_thread: OnceLock<thread::Thread>,
     are_ticks_reading: AtomicBool,
     is_stopped: AtomicBool,
 }
@@ -61,6 +62,7 @@ impl CommandStreams {
             reader: Mutex::new(Reader::new(poll, receiver, replies.clone())),
             replies,
             new_streams: sender,
+            reader_thread: OnceLock::new(),
             are_ticks_reading: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         })
@@ -85,6 +87,7 @@ impl CommandStreams {
 
     /// The body of the streams' thread. It returns after [`stop_reading`](Self::stop_reading).
     pub fn run_reader(&self) {
+        self.reader_thread.get_or_init(thread::current);
         let (mut command_count, mut sample_time) = (0, Instant::now());
         while !self.is_stopped.load(Ordering::Acquire) {
             let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
@@ -123,7 +126,12 @@ impl RequestSource for CommandStreams {
             && !reader.has_backlog
             && reader.read_time.elapsed() >= MIN_TICK_READ_INTERVAL
         {
-            return reader.read_streams(Some(Duration::ZERO), FlushMode::Deferred);
+            let has_commands = reader.read_streams(Some(Duration::ZERO), FlushMode::Deferred);
+            // A tick reads one round, and leaves the rest to the streams' thread.
+            if let Some(thread) = self.reader_thread.get().filter(|_| reader.has_backlog) {
+                thread.unpark();
+            }
+            return has_commands;
         }
         false
     }

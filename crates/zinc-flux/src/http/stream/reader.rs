@@ -134,7 +134,8 @@ impl Reader {
                 self.streams.remove(&token);
             } else if input.is_queued {
                 self.has_backlog |= is_read;
-                self.queue.push_stream(input.get_caller(), token);
+                self.queue
+                    .push_stream(input.get_caller(), token, usize::MAX);
             }
         }
     }
@@ -174,7 +175,11 @@ impl Reader {
             input.is_readable |= readiness.is_readable;
             input.requires_drain = readiness.requires_drain;
             if !std::mem::replace(&mut input.is_queued, true) {
-                self.queue.push_stream(input.get_caller(), event.token());
+                self.queue.push_stream(
+                    input.get_caller(),
+                    event.token(),
+                    input.previous_read_bytes,
+                );
             }
             if event.is_writable() {
                 self.replies.send_replies(&input.output, |_| ());
@@ -190,7 +195,8 @@ impl Reader {
                 interest,
             )?;
             input.is_queued = true;
-            self.queue.push_stream(input.get_caller(), self.last_token);
+            self.queue
+                .push_stream(input.get_caller(), self.last_token, 0);
             self.streams.insert(self.last_token, input);
             self.buffer.resize(ROUND_BYTES, 0);
         }
