@@ -11,11 +11,12 @@ use std::time::Duration;
 
 pub use credits::SharedCredits;
 pub(crate) use credits::{CreditTable, Ticket};
-pub(crate) use slices::SliceScheduler;
+pub(crate) use slices::{RequestStep, SliceScheduler};
 use zinc_flux_ledger::{AssetSelection, Command, Operation};
 
 /// The cost of a request, besides that of its commands.
 pub(crate) const REQUEST_COST: usize = 1024;
+pub(crate) const DELIVERY_COST: usize = 1024;
 const COMMAND_COST: usize = 512;
 const OPERATION_COST: usize = 256;
 const ASSET_COST: usize = 192;

@@ -22,6 +22,17 @@ const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Committed records precede new commands, but leave them this fraction of a slice, inverted.
 const EXECUTION_SHARE_DIVISOR: isize = 4;
 
+/// One call does at most this many steps of each [`RequestStep`].
+const MAX_STEP_COUNT: usize = 128;
+
+/// Work per request that comes in bursts: one command can start a search for each of its accounts.
+#[derive(Clone, Copy)]
+pub(crate) enum RequestStep {
+    SendSearch,
+    DispatchRequest,
+    DispatchResponse,
+}
+
 /// Regions in the order of their turns, each at most once.
 #[derive(Default)]
 struct TurnQueue {
@@ -53,6 +64,8 @@ pub(crate) struct SliceScheduler {
     has_executed: bool,
     slice_time: Duration,
     pause_end_time: Duration,
+    /// By [`RequestStep`], the steps of the current call.
+    step_counts: [usize; 3],
     applying_regions: TurnQueue,
     executing_regions: TurnQueue,
 }
@@ -68,6 +81,7 @@ impl SliceScheduler {
             has_executed: false,
             slice_time: Duration::ZERO,
             pause_end_time: Duration::ZERO,
+            step_counts: [0; 3],
             applying_regions: TurnQueue::default(),
             executing_regions: TurnQueue::default(),
         }
@@ -82,6 +96,7 @@ impl SliceScheduler {
         if self.is_slice_open || !self.has_backlog() {
             self.slice_time = now;
         }
+        self.step_counts = [0; 3];
     }
 
     /// Renews the budget for the commands that join a tick.
@@ -94,7 +109,9 @@ impl SliceScheduler {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.applying_regions.order.is_empty() || !self.executing_regions.order.is_empty()
+        self.step_counts.contains(&MAX_STEP_COUNT)
+            || !self.applying_regions.order.is_empty()
+            || !self.executing_regions.order.is_empty()
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -114,6 +131,18 @@ impl SliceScheduler {
 
     pub fn charge_input(&mut self, cost: usize) {
         self.input_cost += cost;
+    }
+
+    /// Returns the next step's input from `poll_input`, unless the call has done its share of such steps.
+    pub fn poll_step<T>(
+        &mut self,
+        step: RequestStep,
+        poll_input: impl FnOnce() -> Option<T>,
+    ) -> Option<T> {
+        let count = &mut self.step_counts[step as usize];
+        (*count < MAX_STEP_COUNT)
+            .then(poll_input)?
+            .inspect(|_| *count += 1)
     }
 
     /// Returns whether `region` may execute another request now.

@@ -18,7 +18,7 @@ use zinc_flux_ledger::{
 
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
-use crate::admission::{REQUEST_COST, estimate_command_cost};
+use crate::admission::{DELIVERY_COST, REQUEST_COST, estimate_command_cost};
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -218,8 +218,11 @@ impl AnyRegionRequest {
         }
     }
 
-    /// Returns the [cost](estimate_command_cost) of the request with its commands.
+    /// Returns the [cost](estimate_command_cost) of the request with its commands or deliveries.
     pub(crate) fn estimate_cost(&self) -> usize {
+        if let Self::Peer(RegionPeerRequest::Deliver(batch)) = self {
+            return REQUEST_COST + batch.count_deliveries() * DELIVERY_COST;
+        }
         REQUEST_COST
             + self
                 .get_commands()

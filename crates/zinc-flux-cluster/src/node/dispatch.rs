@@ -7,6 +7,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupEvent, GroupId};
 
 use super::NodeCore;
+use crate::admission::RequestStep;
 use crate::error::FatalError;
 use crate::message::{AnyRequest, RequestId, RequestResult, ShardId};
 use crate::request::{InboundRequest, Requester};
@@ -112,11 +113,19 @@ impl NodeCore {
 
     fn dispatch_requests(&mut self) -> Result<bool, FatalError> {
         let mut has_progress = false;
-        while let Some(inbound) = self.context.inbound_requests.poll_request() {
+        while let Some(inbound) = (self.context.slices)
+            .poll_step(RequestStep::DispatchRequest, || {
+                self.context.inbound_requests.poll_request()
+            })
+        {
             has_progress = true;
             self.dispatch_request(inbound)?;
         }
-        while let Some((requester, id, result)) = self.context.outbound_requests.poll_completed() {
+        while let Some((requester, id, result)) = (self.context.slices)
+            .poll_step(RequestStep::DispatchResponse, || {
+                self.context.outbound_requests.poll_completed()
+            })
+        {
             has_progress = true;
             self.dispatch_response(requester, id, result);
         }

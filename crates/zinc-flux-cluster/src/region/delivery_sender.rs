@@ -18,7 +18,8 @@ use crate::message::{
 };
 use crate::request::{Requester, compute_backoff};
 
-const MAX_PIPELINED_BATCH_COUNT: usize = 4;
+const MAX_PIPELINED_BATCH_COUNT: usize = 32;
+const MAX_PIPELINED_BYTES: usize = 4 << 20;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ struct Session {
     transmitted_sequence: u64,
     acknowledged_sequence: u64,
     pending_batch_count: usize,
+    pending_bytes: usize,
     failure_count: u32,
     /// Whether the latest request ended without a receipt.
     needs_probe: bool,
@@ -65,6 +67,7 @@ impl DeliverySender {
         for stream in state.list_delivery_streams() {
             let session = self.sessions.entry(stream).or_default();
             while session.pending_batch_count < MAX_PIPELINED_BATCH_COUNT
+                && session.pending_bytes < MAX_PIPELINED_BYTES
                 && (session.failure_count == 0 || session.pending_batch_count == 0)
                 && session.retry_time <= context.now.monotonic
                 && let Some(mut batch) =
@@ -78,6 +81,7 @@ impl DeliverySender {
                     batch = batch.build_probe();
                 }
                 session.pending_batch_count += 1;
+                session.pending_bytes += byte_count;
                 let id = context.send_request_as(
                     Requester::RegionLeader(state.get_id()),
                     Destination::Leader(get_group_id(stream.to_region)),
@@ -110,6 +114,7 @@ impl DeliverySender {
         let session =
             (self.sessions.get_mut(&batch.stream)).expect("a session outlives its batches");
         session.pending_batch_count -= 1;
+        session.pending_bytes -= batch.byte_count;
         if let Ok(Response::Region(RegionResponse::Receipt(receipt))) = *result
             && receipt.sequence > session.acknowledged_sequence
         {
@@ -128,7 +133,8 @@ impl DeliverySender {
             session.transmitted_sequence = session.acknowledged_sequence;
         } else {
             session.needs_probe = result.is_err();
-            session.failure_count += 1;
+            // The batches behind a failed one fail with it.
+            session.failure_count += u32::from(session.retry_time <= now);
             session.transmitted_sequence = session.acknowledged_sequence;
             session.retry_time =
                 now + compute_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, session.failure_count);

@@ -11,6 +11,7 @@ use zinc_flux_ledger::{
 };
 
 use super::search::{Search, SearchResult, Step};
+use crate::admission::RequestStep;
 use crate::context::Context;
 use crate::message::{
     AnyRegionRequest, AnyRequest, Claim, Claimant, Destination, LocatorRequest,
@@ -221,7 +222,9 @@ impl AccountLocator {
             while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
                 && (self.pending_requests.len() < MAX_SHARED_REQUEST_COUNT
                     || self.region_request_counts.get(&region) < Some(&RESERVED_REQUEST_COUNT))
-                && let Some((request, task)) = queue.pop_front()
+                && let Some((request, task)) = context
+                    .slices
+                    .poll_step(RequestStep::SendSearch, || queue.pop_front())
             {
                 let id = context.send_request_as(
                     Requester::AccountLocator,

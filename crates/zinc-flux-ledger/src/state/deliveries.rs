@@ -21,6 +21,8 @@ use crate::{Account, AccountId, QuantityId, RegionId};
 
 /// A batch ends with the first command after this size.
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// Or once it has this many deliveries, because the receiver applies it in one step.
+const FULL_BATCH_DELIVERY_COUNT: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
@@ -306,9 +308,12 @@ impl Deliveries {
                 queue[index].get_position()
             });
         let history_id = queue.get(start)?.history_id;
-        let mut byte_count = 0;
+        let (mut byte_count, mut delivery_count) = (0, 0);
         let deliveries = queue.range(start..).take_while(|delivery| {
-            let is_included = byte_count < FULL_BATCH_BYTES || delivery.is_continuation;
+            let is_full =
+                byte_count >= FULL_BATCH_BYTES || delivery_count >= FULL_BATCH_DELIVERY_COUNT;
+            let is_included = !is_full || delivery.is_continuation;
+            delivery_count += 1;
             byte_count += delivery.payload.measure_bytes();
             is_included && delivery.history_id == history_id
         });

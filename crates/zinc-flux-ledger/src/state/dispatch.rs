@@ -48,6 +48,11 @@ impl DeliveryBatch {
         (self.deliveries.last()).map_or(0, |delivery| delivery.id.sequence)
     }
 
+    /// Returns the number of deliveries.
+    pub fn count_deliveries(&self) -> usize {
+        self.deliveries.len()
+    }
+
     /// Returns the bytes that the deliveries count against the sender's limits.
     pub fn measure_bytes(&self) -> usize {
         (self
