@@ -85,6 +85,10 @@ def accept_reused_key(history: History) -> None:
     find_event(history, "key_reuse")["status"] = 200
 
 
+def execute_refused_command(history: History) -> None:
+    find_event(history, "refusal")["status"] = 422
+
+
 def execute_evicted_key(history: History) -> None:
     find_event(history, "probe", name="evicted key")["status"] = 200
 
@@ -218,6 +222,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "command_results": [refuse_valid_command],
     "retry_results": [change_retry_result],
     "key_reuse": [accept_reused_key],
+    "admission": [execute_refused_command],
     "linearizable_reads": [return_stale_read],
     "feed": [rewrite_feed],
     "change_stream": [skip_streamed_command],

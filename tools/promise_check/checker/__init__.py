@@ -15,7 +15,7 @@ CHECK_NAMES = (
     *("exactly_once", "command_order", "command_results", "retry_results", "key_reuse"),
     *("linearizable_reads", "feed", "change_stream", "status_codes", "liveness"),
     *("account_creation", "unique_accounts", "trade_outcomes", "trade_atomicity"),
-    *("backup_contents", "closed_borders", "inheritance"),
+    *("backup_contents", "closed_borders", "inheritance", "admission"),
 )
 PROBE_STATUSES = {
     "public path": 200,
@@ -36,6 +36,7 @@ def check_history(history: History, checks_conservation: bool = True) -> Report:
     normalize_refusals(history)
     check_liveness(history, report)
     check_probes(history, report)
+    check_refusals(history, report)
     check_audits(history, report)
     if checks_conservation:
         check_conservation(history, report)
@@ -77,3 +78,11 @@ def check_probes(history: History, report: Report) -> None:
             is_valid &= isinstance(problem, dict) and problem.get("status") == status
             is_valid &= all(name in problem for name in ("type", "title", "code", "detail"))
         report.check_condition("status_codes", is_valid, event)
+
+
+def check_refusals(history: History, report: Report) -> None:
+    """Checks that each command which was not admitted has a retry delay, and an unused key."""
+    for event in history.select_events("refusal"):
+        problem = event["problem"]
+        is_valid = problem["status"] == 429 and problem.get("retry_after_ms", 0) > 0
+        report.check_condition("admission", is_valid and event["status"] != 422, event)

@@ -14,6 +14,7 @@ from .clients import CarryingClient, ContendingClient, TouringClient, Workload
 from .faults import FaultInjector
 from .local_cluster import LocalCluster
 from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
+from .overload import FloodingClient
 from .probes import send_probes
 from .session import Session, retry_request, wait_until
 from .topology import TopologyClient
@@ -70,6 +71,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
         if session.has_trades:
             start_clients(5, lambda rng: TradingClient(session, workload, rng).run_step)
             start_clients(1, lambda rng: TopologyClient(session, workload, rng).run_step)
+        start_clients(1, lambda rng: FloodingClient(session, workload, rng).run_step)
         print("The clients are running.", flush=True)
         deadline = time.monotonic() + options.duration_s
         while injector is not None and time.monotonic() < deadline:
@@ -91,6 +93,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
             session.execute_command(region, [{"type": "get", "key": workload.quantity}])
         feed_reader.reread_feeds()
     send_probes(session, workload)
+    FloodingClient(session, workload, rng).flood_with_writes()
     backup_taker.restore_backups()
     session.history.append_event("finished")
 
