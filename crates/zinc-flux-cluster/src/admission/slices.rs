@@ -22,6 +22,9 @@ const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(2);
 /// Committed records precede new commands, but leave them this fraction of a slice, inverted.
 const EXECUTION_SHARE_DIVISOR: isize = 4;
 
+/// A turn to apply records costs this even if it applies none, so that every slice ends.
+const TURN_COST: isize = 256;
+
 /// One call does at most this many steps of each [`RequestStep`].
 const MAX_STEP_COUNT: usize = 128;
 
@@ -162,7 +165,9 @@ impl SliceScheduler {
 
     /// Removes the next region that may apply records in this slice.
     pub fn poll_applying_region(&mut self) -> Option<RegionId> {
-        (self.is_slice_open && self.budget > 0).then(|| self.applying_regions.pop_region())?
+        let has_budget = self.is_slice_open && self.budget > TURN_COST;
+        (has_budget.then(|| self.applying_regions.pop_region())?)
+            .inspect(|_| self.budget -= TURN_COST)
     }
 
     /// Removes the next region that may execute requests in this slice.
@@ -188,6 +193,18 @@ mod tests {
         slices.begin_call(START);
         (0..region_count).for_each(|region| slices.postpone_execution(RegionId(region)));
         slices
+    }
+
+    #[test]
+    fn slice_ends_although_a_region_makes_no_progress() {
+        let mut slices = create_backlog(0);
+        slices.postpone_apply(RegionId(0));
+        slices.begin_call(slices.get_next_timeout().unwrap());
+        let turns = std::iter::from_fn(|| {
+            (slices.poll_applying_region()).inspect(|&region| slices.postpone_apply(region))
+        });
+        assert!((1..1000).contains(&turns.take(1000).count()));
+        assert!(slices.get_next_timeout().is_some());
     }
 
     #[test]

@@ -180,7 +180,7 @@ impl Replica {
         shared: &mut SharedResources,
     ) -> Result<bool, FatalError> {
         if self.backlog.needs_slices() {
-            let max_bytes = context.slices.get_budget() / APPLY_COST_PER_BYTE;
+            let max_bytes = context.slices.get_budget().div_ceil(APPLY_COST_PER_BYTE);
             let byte_count = self.apply_backlog_part(context, shared, max_bytes)?;
             context.slices.charge_cost(byte_count * APPLY_COST_PER_BYTE);
         }
