@@ -7,7 +7,7 @@ token. One token thus gets 503 beyond 28 MiB, and many tokens together exceed 32
 
 **Cause.** The fix of [S5](bug-S5-stalled-bodies-block-commands.md) gives each token a reserve outside the quota, so that stalled bodies of other tokens cannot block it.
 
-**Open.** A world can have 1,024 tokens, and 32 MiB cannot hold a body of 2 MiB for each. A fixed bound without S5 would have to end stalled
+**The constraint.** A world can have 1,024 tokens, and 32 MiB cannot hold a body of 2 MiB for each. A fixed bound without S5 would have to end stalled
 bodies before their documented 30 s.
 
 **An attempt.** We removed the reserves. A request that found the quota full evicted, with 503, incomplete bodies of the token that had the most,
@@ -20,6 +20,7 @@ if that token had more than the request's would. On a real node (`n241_compare_b
 | An upload of 24 MiB when five bodies of 2 MiB begin | Continues | Continues | 503 |
 
 Eviction kept the bound, but brought back S5 for large commands and let ordinary commands abort a region's addition.
-We kept the reserves: only an `admin` can create tokens, and no data is at risk.
 
-**Test.** `bodies_of_many_tokens_stay_within_max_buffered_bytes` is expected to fail.
+**Fix.** The reserves are inside the limit, and shrink with the number of tokens. See [overload](overload.md#buffers).
+
+**Test.** `stalled_bodies_of_many_tokens_stay_within_the_capacity_and_leave_memory_for_another`.
