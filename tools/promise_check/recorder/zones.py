@@ -52,7 +52,7 @@ def read_status(session: Session) -> JsonObject | None:
 
 
 def is_replicated_without(session: Session, node_ids: set[int]) -> bool:
-    """Returns whether every group serves with three healthy replicas, none of them on `node_ids`."""
+    """Returns whether every group serves with three healthy replicas, none on `node_ids`."""
     if (status := read_status(session)) is None:
         return False
     return all(
