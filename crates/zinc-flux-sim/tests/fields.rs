@@ -1,5 +1,7 @@
 //! Random fault schedules on worlds whose writes would overdraw logged cells without a checkpoint.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 use zinc_flux_ledger::CheckpointMode;
 use zinc_flux_sim::{Action, CellCheckCounts, CellChecker, Scenario};
@@ -56,7 +58,8 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
     assert_eq!(repair_count, 0, "a new leader needed a repair");
 }
 
-/// Runs the scenario of each seed in covered mode or with rewindable sources, or both.
+/// Runs the scenario of each seed in covered mode or with rewindable sources, or both. Some change
+/// the mode meanwhile.
 fn run_modes(
     seeds: impl ParallelIterator<Item = u64>,
     checks_rewinds: bool,
@@ -67,6 +70,13 @@ fn run_modes(
         water.has_rewindable_sources = seed % 7 < 6;
         if seed % 5 < 3 {
             water.checkpoint_mode = CheckpointMode::Covered;
+        }
+        if seed % 11 < 3 {
+            let modes = [CheckpointMode::Covered, CheckpointMode::Exact].repeat(3);
+            for (index, mode) in (1..).zip(modes) {
+                let action = Action::SetCheckpointMode(water.name.clone(), mode);
+                (scenario.actions).push((index * Duration::from_millis(400), action));
+            }
         }
         let checker = match checks_rewinds {
             true => CellChecker::with_rewind_check(),

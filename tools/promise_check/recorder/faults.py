@@ -23,7 +23,7 @@ from .zones import draw_placement, lose_zone
 
 PROCESS_FAULTS = (
     *("kill", "kill", "kill_all", "crash_loop", "terminate"),
-    *("pause", "pause_in_turn", "set_rate"),
+    *("pause", "pause_in_turn", "set_rate", "set_checkpoint_mode"),
 )
 DISK_FAULTS = ("old_disk", "stale_majority", "empty_disk", "corrupt_disk")
 NETWORK_FAULTS = ("isolation", "partition", "one_way_partition", "cut_path")
@@ -140,6 +140,11 @@ class FaultInjector:
             case "set_rate":
                 tick_hz = fault.rng.choice((0.1, 1, 60))
                 self._session.run_cli("region", "set-rate", region, tick_hz, "--timeout=5s")
+            case "set_checkpoint_mode":
+                mode = fault.rng.choice(("covered", "covered", "exact"))
+                for quantity in ("heat", "water", "ore"):
+                    arguments = ("quantity", "set-checkpoint-mode", quantity, mode)
+                    self._session.run_cli(*arguments, "--timeout=5s")
             case "pause":
                 with pause_nodes(fault.nodes[:1]):
                     time.sleep(fault.duration_s + 0.5)

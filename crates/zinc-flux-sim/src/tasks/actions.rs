@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{NodeCore, Now};
-use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_ledger::{CheckpointMode, QuantityDefinition, RegionId};
 use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::StopMode;
@@ -30,6 +30,8 @@ pub enum Action {
     DuplicateNode(NodeId, Duration),
     /// Adds a quantity with this name.
     AddQuantity(String),
+    /// Sets the checkpoint mode of the quantity with this name.
+    SetCheckpointMode(String, CheckpointMode),
     /// Makes the host of a region's leader resign.
     ResignRegion(RegionId),
     /// Makes the host of a region's leader report that it is not ready, for the duration.
@@ -80,6 +82,13 @@ impl Action {
                     escrow_bound: 1000,
                 },
             ),
+            Self::SetCheckpointMode(ref quantity, mode) => {
+                let quantity = quantity.clone();
+                submit_request(
+                    simulation,
+                    ControlRequest::SetCheckpointMode { quantity, mode },
+                );
+            }
             Self::SendLargeReads(region, ahead, read_count) => {
                 send_large_reads(simulation, region, ahead, read_count).await
             }
