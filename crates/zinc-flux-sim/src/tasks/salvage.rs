@@ -148,7 +148,7 @@ fn check_world(simulation: &Simulation, world: &SalvagedWorld) {
         }
     }
     for error in errors {
-        simulation.record_error(format!("the salvaged world is wrong: {error}"));
+        simulation.record_error(format!("the salvaged world is wrong: {error}; {report:?}"));
     }
     if !report.may_lose_data() {
         simulation.mark_path(FaultPath::SalvageComplete);
