@@ -39,8 +39,10 @@ are included: nobody was told that they failed, and their idempotency keys come 
 | Salvage | `prepare-restore` | Restart | Restore | Until all regions serve | Total | Target |
 |---|---|---|---|---|---|---|
 | 3.9 s | 0.7 s | 3.2 s | 7.1 s | 5.0 s | 19.9 s | 60 s |
+| 1.4 s | 0.4 s | 0.5 s | 4.7 s | 1.0 s | 7.9 s | 60 s |
+| 2.0 s | 1.5 s | 1.0 s | 5.5 s | 1.1 s | 11.1 s | 60 s |
 
-The killed nodes refused connections. Silent machines add the survey's timeout of 5 s.
+The first run used an earlier commit. The killed nodes refused connections. Silent machines add the survey's timeout of 5 s.
 
 7,200 salvages of random log prefixes (cluster test `salvage::prefixes`, seeds 3 to 122) were all balanced, without a refusal.
 
