@@ -178,7 +178,7 @@ class FaultInjector:
         groups = [status["directory"] | {"id": "directory"}, *status["regions"]]
         groups += status.get("registry", [])
         is_blocked = any("region recover" in (group["blocked_cause"] or "") for group in groups)
-        # Only a release before 0.4.0 asks for this step while every node runs. It must lose no data.
+        # Only a release before 0.4.0 asks for this step while all nodes run. It must lose no data.
         if is_blocked and has_disk_fault and time.monotonic() - start > RECOVERY_DELAY_S:
             self._session.run_cli("region", "recover", "all")
             self._session.history.append_event("recovery")

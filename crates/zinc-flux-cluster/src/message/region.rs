@@ -34,7 +34,7 @@ pub const MAX_FEED_PAGE_ENTRY_COUNT: u32 = 1024;
 /// Only the directory registers quantities and allocates epochs, so a host can ask for neither:
 ///
 /// ```compile_fail,E0599
-/// zinc_flux_cluster::RegionRequest::AddQuantities(Vec::new());
+/// zinc_flux_cluster::RegionRequest::UpdateRegistry(Vec::new(), 0);
 /// ```
 ///
 /// ```compile_fail,E0599
@@ -125,9 +125,8 @@ pub(crate) enum RegionPeerRequest {
     /// Logs that the registry knows of this many lossy recoveries of earlier releases. Returns `Committed`.
     ConfirmRecovery(u64),
     /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
-    /// the quantities that the region lacks. Returns `Committed`.
-    AddQuantities(Vec<(QuantityDefinition, u64)>),
-    /// Like `AddQuantities`, and adopts the registry's checkpoint modes if their revision is new.
+    /// the quantities that the region lacks. It adopts their checkpoint modes if the given revision
+    /// is new. Returns `Committed`.
     UpdateRegistry(Vec<(QuantityDefinition, u64)>, u64),
     /// Appends the marker unless the region has reached its epoch. Returns `Cut`. All deliveries
     /// below the given epoch are complete.
@@ -201,7 +200,6 @@ impl AnyRegionRequest {
             Self::Peer(
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
-                | RegionPeerRequest::AddQuantities(_)
                 | RegionPeerRequest::UpdateRegistry(..),
             ) => phase != RegionPhase::Sealed,
             _ => phase == RegionPhase::Active || self.get_cut_epoch().is_some(),

@@ -424,7 +424,6 @@ impl Leadership {
             )
             | Peer(
                 RegionPeerRequest::ExecuteCommands(_)
-                | RegionPeerRequest::AddQuantities(_)
                 | RegionPeerRequest::UpdateRegistry(..)
                 | RegionPeerRequest::ReplayCommands(..)
                 | RegionPeerRequest::TraceAccount(_)

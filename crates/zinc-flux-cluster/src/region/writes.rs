@@ -255,9 +255,6 @@ fn execute_write(
         Peer(RegionPeerRequest::UpdateRegistry(registry, mode_revision)) => leader
             .update_registry(&registry, mode_revision)
             .map_err(RequestError::from_invalid)?,
-        Peer(RegionPeerRequest::AddQuantities(registry)) => leader
-            .add_quantities(&registry)
-            .map_err(RequestError::from_invalid)?,
         _ => {}
     }
     Ok(DeferredResponse::Ready(RegionResponse::Committed))
