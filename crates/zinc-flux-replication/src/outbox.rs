@@ -4,6 +4,7 @@
 //! the CRC-32 of the bytes before its message. Concatenated packets form a valid packet.
 
 use std::collections::VecDeque;
+use std::io;
 
 use bytes::Buf;
 use rustc_hash::FxHashMap;
@@ -104,6 +105,29 @@ impl Outbox {
         (verified_bytes == packet_bytes && packet_bytes > 0)
             .then_some(())
             .ok_or(MessageError::ChecksumMismatch { packet_bytes })
+    }
+}
+
+/// Appends to a packet. It leaves room behind a large part, which the checksum would otherwise copy again.
+pub(crate) struct PacketWriter<'a>(pub &'a mut Vec<u8>);
+
+impl io::Write for PacketWriter<'_> {
+    #[inline]
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.write_all(data).map(|()| data.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, data: &[u8]) -> io::Result<()> {
+        if data.len() >= FULL_PACKET_BYTES {
+            self.0.reserve(data.len() + FULL_PACKET_BYTES);
+        }
+        self.0.extend_from_slice(data);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -106,8 +106,14 @@ impl<'a> Record<'a> {
     }
 }
 
+const LARGE_DATA_BYTES: usize = 1 << 20;
+
 fn encode_bytes(data: &[u8], output: &mut Vec<u8>) {
     output.put_u32_le(u32::try_from(data.len()).expect("record length exceeds u32::MAX"));
+    if data.len() >= LARGE_DATA_BYTES {
+        // Without room for the next records, the first of them would copy `data` again.
+        output.reserve(data.len() + LARGE_DATA_BYTES);
+    }
     output.extend_from_slice(data);
 }
 

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A larger batch buffer is freed after use, so that one burst does not pin memory.
-const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
+const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 20;
 /// A batch buffer up to this size is never freed.
 const SMALL_BUFFER_BYTES: usize = 512 << 10;
 /// Any other is freed after this many consecutive batches have used less than a quarter of it.

@@ -18,6 +18,7 @@ use self::group_timeouts::GroupTimeouts;
 use self::pauses::PauseMeter;
 use crate::detector::FailureDetector;
 use crate::message::{GroupMessage, Hello, NodeCondition, NodeMessage};
+use crate::outbox::PacketWriter;
 use crate::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL};
 
 /// The minimum interval between unsolicited handshakes with one peer.
@@ -113,7 +114,7 @@ impl Peers {
 
     pub fn push_message(&mut self, node: NodeId, message: &NodeMessage) {
         self.outbox.push(node, REPLICATION_CHANNEL, |buffer| {
-            postcard::to_io(message, buffer).expect("encoding to memory cannot fail");
+            postcard::to_io(message, PacketWriter(buffer)).expect("encoding to memory cannot fail");
         });
     }
 

@@ -21,6 +21,8 @@ pub(super) const HEADER_BYTES: usize = 4;
 
 const MAX_CONTROL_BYTES: usize = 1024;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
+/// Each growth copies the payload under the node's lock, so a message of 32 MiB needs only one.
+const GROWTH_FACTOR: usize = 32;
 const CONTROL_FLAG: u32 = 1 << 31;
 
 /// The first message in each direction. Later versions may only append fields.
@@ -134,6 +136,11 @@ impl MessageDecoder {
                 } else {
                     BytesMut::with_capacity(capacity)
                 };
+            }
+            let received_bytes = self.payload.len();
+            if received_bytes + input.len() > self.payload.capacity() {
+                let capacity = length.min(received_bytes * GROWTH_FACTOR);
+                self.payload.reserve(capacity - received_bytes);
             }
             if !fill_buffer(&mut self.payload, length, &mut input) {
                 break;
