@@ -4,6 +4,10 @@
 //! Rates are per tick: the program measures cost, and does not scale them to a region's period.
 
 use zinc_flux::{Flux, KernelError, QuantityId, RegionId};
+use zinc_flux_workload::flows::{
+    compute_diffusion, compute_river_fluxes, compute_wind, get_river_outflow, get_wind_outflow,
+    list_rivers,
+};
 
 use crate::world::{GASES, HEAT, Side, WATER, WorldOptions};
 
@@ -13,8 +17,6 @@ pub type Result<T = ()> = std::result::Result<T, KernelError>;
 const CONVEYOR_PERIOD_TICKS: u64 = 8;
 /// Springs, drains and vents act in one of this many ticks.
 const EMISSION_PERIOD_TICKS: u64 = 4;
-/// A region has one river and one vent per gas for this many rows.
-const ROWS_PER_RIVER: usize = 32;
 
 /// Whether units are created or destroyed.
 #[derive(Clone, Copy)]
@@ -57,23 +59,11 @@ pub struct Physics {
 
 impl Physics {
     pub fn new(options: WorldOptions, region: RegionId) -> Self {
-        let width = options.width;
-        let build_river = |row: u32| {
-            let amplitude = f64::from(row.min(width - 1 - row).min(12));
-            let get_cell = |x: u32| {
-                let phase = f64::from(x) / f64::from(width - 1) * 2.0 * std::f64::consts::TAU;
-                row.saturating_add_signed((amplitude * phase.sin()).round() as i32) * width + x
-            };
-            (0..width).map(get_cell).collect()
-        };
         Self {
             options,
             random: fastrand::Rng::with_seed(region.0.into()),
             tick_count: 0,
-            rivers: (width.min(32) / 2..width)
-                .step_by(ROWS_PER_RIVER)
-                .map(build_river)
-                .collect(),
+            rivers: list_rivers(options.width),
             deltas: vec![0; options.get_cell_count()],
             fluxes: Vec::new(),
             amounts: Vec::new(),
@@ -136,10 +126,8 @@ impl Physics {
     }
 
     fn diffuse_heat(&mut self, cells: &mut impl Cells) -> Result {
-        compute_deltas(
+        compute_diffusion(
             (cells.get_cells(HEAT), self.options.width as usize),
-            |west, east| (west - east) / 8,
-            |north, south| (north - south) / 8,
             &mut self.deltas,
         );
         cells.apply_deltas(HEAT, &self.deltas)?;
@@ -159,30 +147,18 @@ impl Physics {
 
     /// Moves a quarter of each cell east, and spreads the gas north and south.
     fn advect_gas(&mut self, cells: &mut impl Cells, gas: QuantityId) -> Result {
-        compute_deltas(
+        compute_wind(
             (cells.get_cells(gas), self.options.width as usize),
-            |west, _| west >> 2,
-            |north, south| (north - south) / 16,
             &mut self.deltas,
         );
-        self.send_east(cells, gas, |amount| amount >> 2)?;
+        self.send_east(cells, gas, get_wind_outflow)?;
         cells.apply_deltas(gas, &self.deltas)
     }
 
     /// Each river cell passes on three quarters of its water.
     fn advance_rivers(&mut self, cells: &mut impl Cells) -> Result {
-        let get_outflow = |amount: u64| amount - amount / 4;
-        let water = cells.get_cells(WATER);
-        self.fluxes.clear();
-        for pair in self.rivers.iter().flat_map(|river| river.windows(2)) {
-            let (from, to) = (pair[0], pair[1]);
-            self.fluxes.push(Flux {
-                from,
-                to,
-                amount: get_outflow(water[from as usize]),
-            });
-        }
-        self.send_east(cells, WATER, get_outflow)?;
+        compute_river_fluxes(cells.get_cells(WATER), &self.rivers, &mut self.fluxes);
+        self.send_east(cells, WATER, get_river_outflow)?;
         cells.apply_fluxes(WATER, &self.fluxes)
     }
 
@@ -226,35 +202,5 @@ impl Physics {
                 .map(|cell| get_outflow(values[cell])),
         );
         cells.send(Side::East, quantity, &self.amounts)
-    }
-}
-
-/// Sets each cell's delta from the flux across its interior faces, eastward and southward.
-pub fn compute_deltas(
-    (values, width): (&[u64], usize),
-    get_east_flux: impl Fn(i64, i64) -> i64,
-    get_south_flux: impl Fn(i64, i64) -> i64,
-    deltas: &mut [i64],
-) {
-    let get_row = |row: usize| &values[row * width..][..width];
-    let get_east_flux = |pair: &[u64]| get_east_flux(pair[0] as i64, pair[1] as i64);
-    for (row, deltas) in deltas.chunks_exact_mut(width).enumerate() {
-        // At an edge the row is its own neighbor, which gives no flux.
-        let (north, center, south) = (
-            get_row(row.saturating_sub(1)),
-            get_row(row),
-            get_row((row + 1).min(width - 1)),
-        );
-        for (((delta, &north), &center), &south) in
-            deltas.iter_mut().zip(north).zip(center).zip(south)
-        {
-            *delta = get_south_flux(north as i64, center as i64)
-                - get_south_flux(center as i64, south as i64);
-        }
-        deltas[0] -= get_east_flux(center);
-        for (delta, triple) in deltas[1..].iter_mut().zip(center.windows(3)) {
-            *delta += get_east_flux(triple) - get_east_flux(&triple[1..]);
-        }
-        deltas[width - 1] += get_east_flux(&center[width - 2..]);
     }
 }

@@ -3,9 +3,10 @@
 use std::f64::consts::TAU;
 
 use zinc_flux::{Flux, QuantityId, RegionId};
+use zinc_flux_workload::flows::compute_deltas;
 
 use crate::host::TickCells;
-use crate::physics::{Cells, Change, Physics, Result, compute_deltas};
+use crate::physics::{Cells, Change, Physics, Result};
 use crate::world::{GASES, Side, WATER, WorldOptions};
 
 /// The speed of a current is in cells per this many ticks.

@@ -53,3 +53,33 @@ fn escrow_drains_while_packing_moves_slow_regions() {
         assert!(move_count >= 16, "seed {seed}: move_count is {move_count}");
     });
 }
+
+#[test]
+fn rivers_and_wind_are_conserved_and_log_less_in_covered_mode() {
+    let overrides = [
+        "run.warmup_s=2",
+        "run.duration_s=3",
+        "deployment.node_count=3",
+        "world.column_count=3",
+        "world.row_count=3",
+        "ticks.slow_rows=[]",
+        "players.player_count=20",
+        "hot_clusters=[{tick_hz=60, player_fraction=1, waypoints=[{at_s=0, center=[1, 1], radius=1}]}]",
+    ];
+    let text = include_str!("../../../workloads/zirconia_rivers.toml");
+    let [covered_bytes, exact_bytes] = ["covered", "exact"].map(|mode| {
+        let text = text.replace("covered", mode);
+        let workload = Workload::parse(&text, &overrides.map(String::from)).unwrap();
+        let report = simulate_plan(Arc::new(Plan::new(workload).unwrap()));
+        assert_eq!(report.failures, [""; 0], "mode {mode}");
+        report.performance.disk_bytes_per_s
+    });
+    assert!(
+        2.0 * covered_bytes < exact_bytes,
+        "covered_bytes {covered_bytes}, exact_bytes {exact_bytes}"
+    );
+    let error = Workload::parse(text, &["world.cells_per_region=4000".to_owned()])
+        .and_then(Plan::new)
+        .err();
+    assert!(error.is_some_and(|error| error.to_string().contains("no square")));
+}

@@ -7,9 +7,14 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use multiversion::multiversion;
-use zinc_flux_ledger::{Flux, OpenTick, QuantityId, WriteError};
+use zinc_flux_ledger::{Flux, LinkId, OpenTick, QuantityId, WriteError};
 use zinc_flux_prefetch::prefetch_slice;
 
+use crate::file::Flow;
+use crate::flows::{
+    compute_diffusion, compute_river_fluxes, compute_wind, get_river_outflow, get_wind_outflow,
+    list_rivers,
+};
 use crate::frame_loop::DueTick;
 use crate::history::{LaneDigest, TickObservation, to_microseconds};
 use crate::plan::Plan;
@@ -38,6 +43,8 @@ struct Pools {
     source_amounts: Vec<CyclicPool<u64>>,
     /// The digest weight of each lane of a link.
     lane_weights: Vec<u32>,
+    /// Empty unless a quantity has a `flow`.
+    rivers: Vec<Vec<u32>>,
 }
 
 /// Generates the sends and interior fluxes of ticks. Clones share their pools.
@@ -50,6 +57,8 @@ pub struct TickGenerator {
     accepted_amounts: Vec<u64>,
     fluxes: Vec<Flux>,
     sink_amounts: Vec<u64>,
+    outflows: Vec<u64>,
+    deltas: Vec<i64>,
 }
 
 impl TickGenerator {
@@ -82,6 +91,10 @@ impl TickGenerator {
             border_amounts,
             fluxes: FluxPools::new(CyclicPool::new(&cells, max_flux_count), interior_amounts),
             lane_weights,
+            rivers: match workload.quantities.iter().any(|group| group.flow.is_some()) {
+                true => list_rivers(workload.world.cells_per_region.isqrt()),
+                false => Vec::new(),
+            },
         };
         Self {
             drain_frame: plan.schedule.to_frame(plan.get_load_end()),
@@ -90,6 +103,8 @@ impl TickGenerator {
             accepted_amounts: vec![0; pair_count],
             fluxes: Vec::new(),
             sink_amounts: Vec::new(),
+            outflows: Vec::new(),
+            deltas: Vec::new(),
         }
     }
 
@@ -122,7 +137,13 @@ impl TickGenerator {
             let stream_index = due.frame << 20 | u64::from(due.region.0);
             let mut rng = create_rng(self.plan.workload.run.seed, Stream::Tick, stream_index);
             self.send_transfers(tick, &mut rng, &mut observation)?;
-            for &quantity in &self.plan.active_quantities {
+            for index in 0..self.plan.active_quantities.len() {
+                let quantity = self.plan.active_quantities[index];
+                if let Some(flow) = find_flow(&self.plan, tick, quantity) {
+                    let units = self.apply_flow(tick, (quantity, flow), &mut rng, timer)?;
+                    observation.net_source_units = observation.net_source_units.wrapping_add(units);
+                    continue;
+                }
                 timer.measure_work(|| {
                     draw_fluxes(
                         &self.plan,
@@ -134,9 +155,44 @@ impl TickGenerator {
                 });
                 tick.apply_limited_fluxes(quantity, &mut self.fluxes)?;
             }
-            observation.net_source_units = self.apply_sources(tick, &mut rng, timer)?;
+            let units = self.apply_sources(tick, &mut rng, timer)?;
+            observation.net_source_units = observation.net_source_units.wrapping_add(units);
         }
         Ok(observation)
+    }
+
+    /// Moves `quantity` inside the region. Wind and rivers also get an exact source at the head of a
+    /// river, whose units it returns.
+    fn apply_flow(
+        &mut self,
+        tick: &mut OpenTick,
+        (quantity, flow): (QuantityId, Flow),
+        rng: &mut Rng,
+        timer: &mut impl GeneratorTimer,
+    ) -> Result<u64, WriteError> {
+        let (values, rivers) = (tick.get_cells(quantity), &self.pools.rivers);
+        let field = (values, values.len().isqrt());
+        self.deltas.resize(values.len(), 0);
+        timer.measure_work(|| match flow {
+            Flow::Diffusion => compute_diffusion(field, &mut self.deltas),
+            Flow::Wind => compute_wind(field, &mut self.deltas),
+            Flow::River => compute_river_fluxes(values, rivers, &mut self.fluxes),
+        });
+        match flow {
+            Flow::River => tick.apply_fluxes(quantity, &self.fluxes)?,
+            _ => tick.apply_deltas(quantity, 0, &self.deltas)?,
+        }
+        if flow == Flow::Diffusion {
+            return Ok(0);
+        }
+        let group = self.plan.get_quantity_group(quantity.0.into());
+        let [min_amount, max_amount] = group.transfer_amount_range;
+        let (amount, cell) = (
+            rng.u64(min_amount..=max_amount),
+            rivers[rng.usize(..rivers.len())][0],
+        );
+        tick.apply_sources(quantity, "spring", cell, &[amount])?;
+        Ok(amount)
     }
 
     /// Gives one half of a run of cells a source and the other half a sink, for each quantity with
@@ -239,6 +295,12 @@ impl TickGenerator {
                 .iter()
                 .zip(self.pools.lane_weights.chunks(pair_count));
             for ((&quantity, weights), amounts) in lanes.zip(&mut windows) {
+                let amounts = match find_flow(&self.plan, tick, quantity) {
+                    None | Some(Flow::Diffusion) => amounts,
+                    Some(flow) => {
+                        compute_outflows(tick, link, (quantity, flow), &mut self.outflows)
+                    }
+                };
                 let summary = tick.send(link, quantity, amounts, accepted_amounts)?;
                 // A wrong count of zero would show as a difference from the receiver's digest.
                 if summary.transfer_count > 0 {
@@ -266,6 +328,32 @@ impl TickGenerator {
             }
         }
     }
+}
+
+/// Returns the `flow` of `quantity`, if the region of `tick` is fast.
+#[inline]
+fn find_flow(plan: &Plan, tick: &OpenTick, quantity: QuantityId) -> Option<Flow> {
+    // The margin exceeds the rounding of a rate.
+    let is_fast = || tick.get_tick_rate().get_hz() > 1.01 * plan.workload.ticks.default_hz;
+    (plan.get_quantity_group(quantity.0.into()).flow).filter(|_| is_fast())
+}
+
+/// Returns what leaves through each lane of `link`. Only cells on the east edge have an outflow.
+fn compute_outflows<'a>(
+    tick: &OpenTick,
+    link: LinkId,
+    (quantity, flow): (QuantityId, Flow),
+    outflows: &'a mut Vec<u64>,
+) -> &'a [u64] {
+    let values = tick.get_cells(quantity);
+    let width = values.len().isqrt() as u32;
+    outflows.clear();
+    outflows.extend(tick.get_border_cells(link).iter().map(|&cell| match flow {
+        _ if cell % width != width - 1 => 0,
+        Flow::River => get_river_outflow(values[cell as usize]),
+        _ => get_wind_outflow(values[cell as usize]),
+    }));
+    outflows
 }
 
 fn draw_fluxes(

@@ -13,6 +13,7 @@ mod conditions;
 mod cpu_steal;
 mod fault_schedule;
 pub mod file;
+pub mod flows;
 mod frame_loop;
 mod generator;
 pub mod history;

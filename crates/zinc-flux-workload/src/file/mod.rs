@@ -264,6 +264,20 @@ pub struct QuantityGroup {
     /// The checkpoint mode of each quantity.
     #[serde(default)]
     pub checkpoint_mode: CheckpointMode,
+    /// The physics that replaces the random fluxes in regions that tick faster than `default_hz`.
+    pub flow: Option<Flow>,
+}
+
+/// How a quantity moves in a fast region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Flow {
+    /// Between all neighboring cells. Its transfers stay random.
+    Diffusion,
+    /// East from every cell, and out through the east edge.
+    Wind,
+    /// Along meandering rows, and out through the east edge.
+    River,
 }
 
 impl QuantityGroup {

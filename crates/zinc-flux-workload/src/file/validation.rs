@@ -196,6 +196,16 @@ impl Workload {
             )?;
             require_within("quantity_count", group.quantity_count, 1..=4096)?;
             require_within("source_fraction", group.source_fraction, FRACTION_RANGE)?;
+            let cell_count = self.world.cells_per_region;
+            let is_square = cell_count >= 4 && cell_count.isqrt().pow(2) == cell_count;
+            let requirement =
+                format!("absent, because cells_per_region {cell_count} is no square of 2 or more");
+            require(
+                group.flow.is_none() || is_square,
+                "flow",
+                group.flow,
+                &requirement,
+            )?;
             require_subrange("initial_cell_range", group.initial_cell_range, 0..=1 << 62)?;
             require_subrange(
                 "transfer_amount_range",
