@@ -10,9 +10,10 @@ of three real runs is 14 to 20 ms, against 15, 1,740 and 1,947 ms in alternating
 The report can still show one period of a slow region. The benchmark's own loop waits for the next due frame after a handover, so a handover
 at that frame skips a tick, which counts as late until the next. The library's scheduler ticks in the next frame instead.
 
-**The failovers remain open.** They occurred on virtual machines that lost up to 60% of their CPU time. None occurred in those six runs or in virtual time.
+**The failovers** occurred on virtual machines that lost up to 60% of their CPU time. None occurred in those six runs or in virtual time.
 On a machine with four times more runnable threads than cores, 3,557 occurred in 30 minutes. A node that is not scheduled for
 115 ms cannot be told from a failed one, so starvation would explain them, but we have not shown that for the original runs.
-The expected failure `known_limits::cpu_steal_of_200_ms_causes_no_failover` shows that trigger. A longer timeout would break the promised detection time.
+A longer timeout for all would break the promised detection time, so a node now [announces its own pauses](failure-timeouts.md), and only the first can
+cause a failover. The test is `availability::cpu_steal_causes_no_failover_after_its_first_second`.
 
-**Cost.** None beyond N23's.
+**Cost.** N23's, and a slower detection of a machine that has recently paused.
