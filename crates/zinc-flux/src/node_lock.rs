@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use zinc_flux_cluster::DurationHistogram;
 
 /// A waiter that takes longer to wake has no CPU, and is not waited for.
-const MAX_YIELD_DURATION: Duration = Duration::from_micros(500);
+const MAX_YIELD_DURATION: Duration = Duration::from_micros(150);
 
 pub(crate) struct NodeLock<T> {
     contents: Mutex<Contents<T>>,
@@ -67,7 +67,8 @@ impl<T> NodeLock<T> {
         while self.ended_wait_count.load(Ordering::Relaxed) < wait_count
             && start_time.elapsed() < MAX_YIELD_DURATION
         {
-            std::thread::yield_now();
+            // On a busy machine, `yield_now` would give the CPU away for milliseconds.
+            std::hint::spin_loop();
         }
     }
 
