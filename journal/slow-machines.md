@@ -29,7 +29,8 @@ The runs are those of [place-once.md](place-once.md#measurements), of which one 
 
 In the starved runs, both builds had hundreds of milliseconds before any fault. In the second old run, noisy but not collapsed, the
 heavy region cost 108-253 ms. The heavy region caused 34 leader changes on real processes and one in the simulator.
-That difference was not examined.
+The probable cause: once the region was
+placed elsewhere, its load no longer excused the old leader, which then counted as slow. The excuse now lasts 5 s longer; real processes were not measured again.
 
 ## What failed
 

@@ -33,6 +33,8 @@ const RECOVERY_TIME: Duration = Duration::from_secs(30);
 const MIN_REGION_PENALTY: Duration = Duration::from_secs(30);
 /// The least time from the decision to move a region until its new leader can report its delay.
 const MIN_MEASUREMENT_TIME: Duration = Duration::from_millis(2500);
+/// The time for which a node's reports can still show a load that has left it.
+const MAX_MEASUREMENT_TIME: Duration = Duration::from_secs(5);
 /// The longest penalty, and the time after its end at which a penalty is forgotten.
 const MAX_PENALTY: Duration = Duration::from_secs(3600);
 
@@ -69,6 +71,9 @@ pub(super) struct SlowNodes {
     node_penalties: BTreeMap<NodeId, Penalty>,
     region_penalties: FxHashMap<GroupId, Penalty>,
     previous_outliers: BTreeSet<NodeId>,
+    /// When each node last led a high load, and when its replicas last ran many commands.
+    high_load_times: BTreeMap<NodeId, Duration>,
+    high_command_times: BTreeMap<NodeId, Duration>,
 }
 
 impl SlowNodes {
@@ -123,7 +128,7 @@ impl SlowNodes {
 
     /// Returns the nodes with replicas, and the shortest tick period of the world.
     fn summarize_nodes(
-        &self,
+        &mut self,
         view: &ClusterView,
         observations: &Observations,
         region_loads: &[RegionLoad],
@@ -140,7 +145,9 @@ impl SlowNodes {
             };
             min_period = min_period.min(status.tick_rate.get_period());
             let is_fast = status.tick_rate.get_period() <= MAX_FAST_TICK_PERIOD;
-            for &node in &region.nodes {
+            // During a move, the leader may not be one of the intended nodes.
+            let outgoing_leader = Some(leader).filter(|node| !region.nodes.contains(node));
+            for node in region.nodes.iter().copied().chain(outgoing_leader) {
                 let summary = summaries.entry(node).or_insert_with(|| NodeSummary {
                     delays: (observations.get_live_report(node))
                         .map_or_else(NodeDelays::default, |report| report.delays),
@@ -168,10 +175,16 @@ impl SlowNodes {
                 }
             }
         }
-        for summary in summaries.values_mut() {
-            if summary.command_load >= HIGH_COMMAND_LOAD {
+        for times in [&mut self.high_load_times, &mut self.high_command_times] {
+            times.retain(|_, time| now < *time + MAX_MEASUREMENT_TIME);
+        }
+        for (&node, summary) in &mut summaries {
+            (self.high_load_times).extend((summary.led_load >= HIGH_LOAD).then_some((node, now)));
+            (self.high_command_times)
+                .extend((summary.command_load >= HIGH_COMMAND_LOAD).then_some((node, now)));
+            if self.high_command_times.contains_key(&node) {
                 summary.delays = NodeDelays::default();
-            } else if summary.led_load >= HIGH_LOAD {
+            } else if self.high_load_times.contains_key(&node) {
                 summary.delays.tick = None;
             }
         }
