@@ -94,3 +94,42 @@ impl OverloadMeter {
         self.overload.clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::RegionId;
+
+    use super::*;
+    use crate::admission::{AdmissionConfig, CreditTable};
+
+    /// Records a request of 10 commands per caller and millisecond, for just over one window.
+    fn measure_window(callers: &[(&str, usize)], delay: Duration) -> OverloadMeter {
+        let mut table = CreditTable::for_leaders(&AdmissionConfig::default());
+        let mut meter = OverloadMeter::default();
+        for now in (1000..=2000).map(Duration::from_millis) {
+            for &(caller, cost) in callers {
+                let ticket = table.admit_request(now, RegionId(0), caller, cost).unwrap();
+                meter.record_request(now, &ticket, 10, delay);
+                table.release_ticket(now, ticket, true);
+            }
+        }
+        meter
+    }
+
+    #[test]
+    fn overload_names_the_heaviest_callers_until_commands_stop() {
+        let callers = [("a", 1000), ("b", 9000), ("c", 2000), ("d", 5000)];
+        let mut meter = measure_window(&callers, MIN_DELAY);
+        let expected = ["b", "d", "c"].map(|name| (name.to_owned(), 10_000));
+        assert_eq!(meter.get_overload().unwrap().heaviest_callers, expected);
+        meter.expire_overload(meter.get_next_timeout().unwrap());
+        assert_eq!(meter.get_overload(), None);
+    }
+
+    #[test]
+    fn prompt_commands_and_few_delayed_ones_are_no_overload() {
+        for (cost, delay) in [(100_000, MIN_DELAY / 2), (1000, WINDOW)] {
+            assert_eq!(measure_window(&[("a", cost)], delay).get_overload(), None);
+        }
+    }
+}
