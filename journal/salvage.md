@@ -53,3 +53,7 @@ The first run used an earlier commit. The killed nodes refused connections. Sile
 - In the promise check, a retried command got 400 `unknown_quantity` from nodes that were waiting for the restore. A client takes that for "not executed". Nodes without a world now answer 503.
 - The simulator found three ways in which a node stayed frozen after an abort. A notice was sent only once, so it never found a detour around a dead relay, and `--abort` ignored a node if another already had the abort. An abort also returned before it was on disk.
 - The fuzzer found that the pairing of a border's two ends compared only one of its cell lists. One end could then be removed while the other was repaired.
+- On real processes, a node that went silent before the final freeze was dropped, and the output was written anyway. If the others then failed, `--abort` resumed it, and the restore lost its later commits while the report said that none is missing. Now every read node must confirm.
+- `status` told the waiting nodes of a successor to run `init`. They accepted that, any ordinary backup and an earlier salvage's output, and the clients followed. They now accept only their own salvage.
+- The runbook gave a backup and a salvage one file name, so a lossy salvage replaced the only copy of what it lost.
+- A dry run counted a node as unread if it had deleted a replica since its survey, and reported lost quorums in a healthy world.

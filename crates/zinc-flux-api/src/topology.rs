@@ -136,6 +136,9 @@ pub struct RestorePlan {
     /// The tokens and members of a salvaged world.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub access: Option<InheritedAccess>,
+    /// The world ID that the salvage has chosen. The nodes of any other successor refuse the plan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor_id: Option<String>,
 }
 
 /// In a response, the ID of the node's world, once that runs. In a request, the client's world: a node

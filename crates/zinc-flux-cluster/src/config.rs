@@ -29,6 +29,8 @@ impl Now {
 pub struct CoreConfig {
     /// The world that this node belongs to.
     pub world_id: WorldId,
+    /// Whether that world succeeds a salvaged one. Only the output of a salvage can then create it.
+    pub is_successor: bool,
     /// This node's ID.
     pub node_id: NodeId,
     /// The source of all randomness. It must differ on every start, because incarnation,
@@ -71,6 +73,7 @@ impl CoreConfig {
     pub fn new(world_id: WorldId, node_id: NodeId, seed: u64) -> Self {
         Self {
             world_id,
+            is_successor: false,
             node_id,
             seed,
             seed_peers: BTreeMap::new(),

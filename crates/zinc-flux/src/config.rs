@@ -291,6 +291,7 @@ impl NodeConfig {
 
     pub(crate) fn to_core_config(&self, seed: u64) -> CoreConfig {
         let mut core = CoreConfig::new(self.world_id, self.node_id, seed);
+        core.is_successor = !self.ancestor_ids.is_empty();
         if let Some(peer) = &self.peer {
             core.peer_address = peer.get_advertised_address();
             let seeds = peer.seeds.iter();

@@ -17,6 +17,7 @@ use zinc_flux_api::{RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
+use crate::backup_file::Succession;
 use crate::connection::{ProgressTimer, choose_transfer_count, create_client};
 use crate::output::{escape_control_characters, print_line, print_table, start_progress_bar};
 use crate::transfers::TransferGroup;
@@ -119,6 +120,7 @@ pub async fn create_world(
                 plan,
                 topology,
                 access,
+                successor_id: source.get_succession().map(Succession::get_successor_id),
             })
             .await?
     };

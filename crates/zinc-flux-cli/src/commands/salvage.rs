@@ -8,7 +8,7 @@ mod report;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -23,7 +23,9 @@ use zinc_flux_client::Client;
 use self::report::{Outcome, Report};
 use crate::arguments::{Connection, SalvageArguments};
 use crate::atomic_file::AtomicFile;
-use crate::backup_file::{BackupHeader, BackupWriter, Succession, create_backup_file};
+use crate::backup_file::{
+    BackupHeader, BackupWriter, Succession, create_backup_file, is_backup_file,
+};
 use crate::connection::{CONCURRENT_REQUEST_COUNT, create_client};
 use crate::failure::Failure;
 use crate::output::{print_line, start_progress_bar};
@@ -110,6 +112,11 @@ pub async fn run_salvage(arguments: &SalvageArguments) -> Result<()> {
         return Report::new(&world.report, outcome).print(is_json);
     };
 
+    ensure!(
+        !(arguments.accept_data_loss && is_backup_file(path)),
+        "{} is a backup, which may hold data that this salvage loses; choose another path",
+        path.display()
+    );
     let [mut interrupt, mut terminate, mut hangup] = [
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
@@ -177,9 +184,9 @@ async fn abort_salvage(
 fn convert_error(error: SalvageError) -> anyhow::Error {
     let message = error.to_string();
     match error {
-        SalvageError::NoNode { .. } | SalvageError::Interference(_) => {
-            Failure::Incomplete(message).into()
-        }
+        SalvageError::NoNode { .. }
+        | SalvageError::Interference(_)
+        | SalvageError::UnconfirmedFreeze { .. } => Failure::Incomplete(message).into(),
         SalvageError::NoWorld | SalvageError::SeveralWorlds(..) => anyhow!(message),
         _ => Failure::CheckFailed(message).into(),
     }

@@ -166,6 +166,40 @@ fn lost_quorum_needs_accepted_loss_and_up_restores_in_place() {
 }
 
 #[test]
+fn successor_accepts_only_the_output_of_its_own_salvage() {
+    let mut cluster = Cluster::start("world.toml --nodes 1");
+    let api = cluster.connect_api();
+    cluster.workspace.run_command("backup ordinary.backup");
+    cluster
+        .workspace
+        .run_command("salvage --output world.backup");
+    restore_on_nodes(&mut cluster, &[0]);
+    api.apply_command(
+        FAST_REGION,
+        json!([build_source(ACCOUNT, "ore", 5, "wage")]),
+    );
+    cluster
+        .workspace
+        .run_command("salvage --output second.backup");
+    cluster
+        .workspace
+        .run_command("node prepare-restore second.backup");
+    cluster.stop_nodes(&[0], Signal::TERM);
+    cluster.restart_nodes(&[0]);
+
+    let workspace = &cluster.workspace;
+    workspace.assert_failure("init world.toml", 2, "`zinc-flux restore` with its output");
+    workspace.assert_failure(
+        "restore ordinary.backup",
+        2,
+        "`zinc-flux restore` with its output",
+    );
+    workspace.assert_failure("restore world.backup", 2, "the output of another salvage");
+    workspace.run_command("restore second.backup");
+    assert_eq!(api.get_balance(FAST_REGION, ACCOUNT, "ore"), Some(5));
+}
+
+#[test]
 fn unusable_input_changes_nothing() {
     let mut cluster = Cluster::start("world.toml --nodes 1");
     let mut file = cluster.read_cluster_file();
@@ -180,6 +214,11 @@ fn unusable_input_changes_nothing() {
     workspace.assert_failure("salvage --output world.toml", 2, "is not a backup");
     workspace.assert_failure("salvage --output missing/world.backup", 2, "cannot write");
     workspace.run_command("backup ordinary.backup");
+    workspace.assert_failure(
+        "salvage --output ordinary.backup --accept-data-loss",
+        2,
+        "may hold data that this salvage loses",
+    );
     workspace.assert_failure(
         "node prepare-restore ordinary.backup",
         2,

@@ -39,6 +39,14 @@ impl Control {
         reply_to: ReplyTo,
         input: WorldInput,
     ) -> Outcome {
+        // The clients of the salvaged world accept whatever these nodes serve.
+        if context.config.is_successor
+            && input.access.is_none()
+            && !self.agent.get_view().is_running()
+        {
+            let message = "the nodes have the `successor` setting of a salvage; run `zinc-flux restore` with its output";
+            return Err(ControlError::Conflict(message.to_owned()));
+        }
         validate_plan(&input, context.config.seed_peers.len()).map_err(ControlError::Invalid)?;
         if let Some(topology) = &input.topology {
             topology.validate(input.plan.definition.quantities.len())?;

@@ -333,7 +333,7 @@ impl Freeze {
     pub fn describe_state(self) -> &'static str {
         match self.is_final {
             true => {
-                "the world was salvaged, and stays frozen; restart the nodes with the `successor` setting of the salvage, and run `zinc-flux restore`"
+                "the world was salvaged, and stays frozen; restart the nodes with the `successor` setting of the salvage, and run `zinc-flux restore`; if it has left no output, repeat `zinc-flux salvage`"
             }
             false => {
                 "the world is frozen for a salvage; if that was interrupted, repeat `zinc-flux salvage`, or resume with `zinc-flux salvage --abort`"

@@ -290,7 +290,7 @@ impl ClusterView {
             return Ok(());
         }
         Err(ControlError::Unavailable(
-            "the world is not running; `zinc-flux init` creates it".into(),
+            "the world is not running; `zinc-flux init` creates it, or `zinc-flux restore` from a backup or a salvage".into(),
         ))
     }
 }

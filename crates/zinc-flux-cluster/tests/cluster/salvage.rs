@@ -295,9 +295,16 @@ fn abort_resumes_the_world_and_the_nodes_that_missed_it() {
     }
 }
 
-/// Lets another operator abort the salvage just before it becomes final.
+enum SalvageStep {
+    FirstRead,
+    Finalization,
+}
+
+/// Runs `action` once, just before the requests of `step`.
 struct InterferingNetwork<'a> {
     cluster: &'a mut TestCluster,
+    step: SalvageStep,
+    action: Option<fn(&mut TestCluster)>,
     has_read_logs: bool,
 }
 
@@ -307,9 +314,12 @@ impl SalvageNetwork for InterferingNetwork<'_> {
         requests: Vec<(NodeId, SalvageRequest)>,
     ) -> Vec<Result<SalvageResponse, String>> {
         let is_read = requests.iter().any(|(_, request)| request.is_bulk_read());
-        if !is_read && std::mem::take(&mut self.has_read_logs) {
-            run_to_completion(self.cluster.begin_salvage().unwrap().abort_latest()).unwrap();
-            self.cluster.wait_for_ticks(10);
+        let is_due = match self.step {
+            SalvageStep::FirstRead => is_read,
+            SalvageStep::Finalization => !is_read && self.has_read_logs,
+        };
+        if let Some(action) = self.action.take_if(|_| is_due) {
+            action(self.cluster);
         }
         self.has_read_logs |= is_read && self.cluster.is_frozen(0);
         self.cluster.exchange_requests(requests).await
@@ -320,20 +330,67 @@ impl SalvageNetwork for InterferingNetwork<'_> {
     }
 }
 
+fn begin_interfered_salvage(
+    cluster: &mut TestCluster,
+    step: SalvageStep,
+    action: fn(&mut TestCluster),
+) -> Salvage<InterferingNetwork<'_>> {
+    let network = InterferingNetwork {
+        cluster,
+        step,
+        action: Some(action),
+        has_read_logs: false,
+    };
+    run_to_completion(Salvage::begin(network, &[0, 1, 2].map(NodeId))).unwrap()
+}
+
 #[test]
 fn output_is_withheld_if_the_world_has_resumed_meanwhile() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);
-    let network = InterferingNetwork {
-        cluster: &mut cluster,
-        has_read_logs: false,
-    };
-    let mut salvage = run_to_completion(Salvage::begin(network, &[NodeId(0)])).unwrap();
+    let mut salvage =
+        begin_interfered_salvage(&mut cluster, SalvageStep::Finalization, |cluster| {
+            run_to_completion(cluster.begin_salvage().unwrap().abort_latest()).unwrap();
+            cluster.wait_for_ticks(10);
+        });
     let result = run_to_completion(salvage.run_to_end(1, false));
     assert!(
         matches!(result, Err(SalvageError::Interference(_))),
         "{result:?}"
     );
     TestCluster::restore_salvage(&cluster.salvage_world(false).unwrap());
+}
+
+#[test]
+fn output_is_withheld_unless_every_read_node_confirms_the_final_freeze() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let mut salvage =
+        begin_interfered_salvage(&mut cluster, SalvageStep::Finalization, |cluster| {
+            (0..2).for_each(|node| cluster.kill_process(node));
+        });
+    let result = run_to_completion(salvage.run_to_end(1, false));
+    assert!(
+        matches!(result, Err(SalvageError::UnconfirmedFreeze { .. })),
+        "{result:?}"
+    );
+    (0..2).for_each(|node| cluster.start_node(node));
+    TestCluster::restore_salvage(&cluster.salvage_world(true).unwrap());
+}
+
+#[test]
+fn preview_reads_the_nodes_of_a_region_that_was_removed_after_their_survey() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let mut salvage = begin_interfered_salvage(&mut cluster, SalvageStep::FirstRead, |cluster| {
+        cluster.begin_change(TopologyChange::RemoveRegion {
+            region: REGION_1,
+            heir: REGION_0,
+        });
+        cluster.wait_until(30, |cluster| {
+            (0..3).all(|node| cluster.get_core(node).get_region_state(REGION_1).is_none())
+        });
+    });
+    let report = run_to_completion(salvage.preview_world()).unwrap().report;
+    assert_eq!(report.read_nodes, [0, 1, 2].map(NodeId));
+    assert!(!report.may_lose_data(), "{report:?}");
 }
 
 #[test]

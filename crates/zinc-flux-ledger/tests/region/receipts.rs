@@ -380,3 +380,61 @@ fn undetected_rollback_of_many_leaders_with_wrong_clocks_fails_the_audit_until_a
     stream.send_account();
     stream.assert_exactly_once("the successor");
 }
+
+/// Each history has up to 80 leaders with arbitrary clocks, and can be discarded by the next recovery.
+#[test]
+fn new_deliveries_arrive_once_after_random_recoveries_with_wrong_clocks() {
+    for seed in 0..20 {
+        let mut stream = Stream::new(seed);
+        let (mut survivors, mut late_batches) = (vec![stream.copy_log()], Vec::new());
+        for _ in 0..6 {
+            stream.context.unix_time = CONTEXT.unix_time * stream.rng.u32(..4);
+            let survivor = survivors[stream.rng.usize(..survivors.len())].clone();
+            stream.recover_sender(survivor);
+            for _ in 0..2 {
+                stream.context.unix_time = CONTEXT.unix_time * stream.rng.u32(..4);
+                let leader_count = stream.rng.usize(..=40);
+                late_batches.extend(stream.send_from_leaders(leader_count));
+                survivors.push(stream.copy_log());
+            }
+            for batch in &late_batches {
+                stream.receive_batch(batch);
+            }
+            stream.assert_exactly_once(&format!("seed {seed}"));
+        }
+    }
+}
+
+#[test]
+fn late_batch_stays_applied_after_any_number_of_failovers() {
+    let mut stream = Stream::new(1);
+    for batch in stream.send_from_leaders(100) {
+        stream.receive_batch(&batch);
+    }
+    stream.assert_exactly_once("the failovers");
+}
+
+#[test]
+fn heir_ignores_a_delivery_that_the_removed_region_has_applied() {
+    let mut stream = Stream::new(1);
+    stream.elect_leader(false);
+    stream.send_account();
+    stream.receive_batch(&stream.list_batches()[0]);
+    stream.send_account();
+    let step = crate::topology::build_inheritance(1, &stream.receiver);
+    stream.receiver = create_unlinked_region(2);
+    stream.receiver.get_leader().execute_step(step).unwrap();
+    stream.receiver.commit_all();
+    stream.receiver.fail_over();
+    stream.assert_exactly_once("the heir");
+}
+
+#[test]
+fn audit_settles_no_epoch_with_a_pending_delivery() {
+    let mut stream = Stream::new(1);
+    stream.run_audit();
+    stream.send_account();
+    assert_eq!(stream.run_audit(), 1, "a pending epoch is settled");
+    stream.drain_outbox();
+    assert_eq!(stream.run_audit(), 3);
+}

@@ -64,8 +64,12 @@ pub enum SalvageError {
     Irreconcilable(#[from] ReconcileLogsError),
     #[error("another salvage or an abort has interfered at node {0}")]
     Interference(NodeId),
-    #[error("node {0} shows that a salvage has written its output, so the world stays frozen")]
+    #[error(
+        "node {0} shows that a salvage has written its output or was about to, so the world stays frozen"
+    )]
     AlreadyFinal(NodeId),
+    #[error("node {node} has not confirmed that the freeze is final: {cause}")]
+    UnconfirmedFreeze { node: NodeId, cause: String },
 }
 
 /// One salvage of a world. After an error of [`freeze_world`](Self::freeze_world), or instead of
@@ -186,7 +190,14 @@ impl<N: SalvageNetwork> Salvage<N> {
         let mut freeze = self.freeze.expect("the nodes are frozen");
         freeze.is_final = true;
         self.freeze = Some(freeze);
+        let read_nodes = Vec::from_iter(self.surveys.keys().copied());
         self.store_freeze(freeze).await?;
+        // An abort could resume such a node, although the report counts it as read.
+        for node in read_nodes {
+            if let Some(cause) = self.unread_nodes.get(&node).cloned() {
+                return Err(SalvageError::UnconfirmedFreeze { node, cause });
+            }
+        }
         for (&node, survey) in &self.surveys {
             let has_later_entry = survey.replicas.iter().any(|(group, replica)| {
                 (self.chosen_logs.get(group))
@@ -273,14 +284,43 @@ impl<N: SalvageNetwork> Salvage<N> {
             .iter()
             .map(|&(node, kind)| (node, SalvageRequest(kind)));
         let responses = self.network.exchange_requests(messages.collect()).await;
-        let results = responses.into_iter().map(|response| match response?.0 {
-            ResponseKind::Refusal(cause) => Err(cause),
-            kind => convert(kind).ok_or_else(|| "it answered another request".to_owned()),
+        let results = responses.into_iter().map(|response| {
+            convert(response?.0).ok_or_else(|| "it answered another request".to_owned())
         });
         let results = requests.iter().zip(results);
         (results
             .map(|(&(node, _), result)| result.map_err(|cause| self.mark_unread(node, cause)).ok()))
         .collect()
+    }
+
+    /// Like `exchange_requests`, for reads. A running node may have deleted a replica since its survey.
+    /// It then stays read, and all surveys are renewed.
+    async fn read_contents<T>(
+        &mut self,
+        requests: Vec<(NodeId, RequestKind)>,
+        convert: impl Fn(ResponseKind) -> Option<T>,
+    ) -> Vec<Option<T>> {
+        let convert = |response| match response {
+            ResponseKind::Refusal(cause) => Some(Err(cause)),
+            response => convert(response).map(Ok),
+        };
+        let results = self.exchange_requests(requests.clone(), convert).await;
+        // After the freeze, `finalize` needs the surveys that preceded every read.
+        if self.freeze.is_none() && results.iter().flatten().any(Result::is_err) {
+            (self.survey_nodes(self.surveys.keys().copied().collect(), None)).await;
+        }
+        let results = requests.into_iter().zip(results);
+        let contents = results.map(|((node, request), result)| {
+            let handle_refusal = |cause| {
+                let is_deleted = matches!(request, RequestKind::ReadLog(group) if
+                    (self.surveys.get(&node)).is_some_and(|survey| !survey.replicas.contains_key(&group)));
+                if !is_deleted {
+                    self.mark_unread(node, cause);
+                }
+            };
+            result?.map_err(handle_refusal).ok()
+        });
+        contents.collect()
     }
 
     async fn survey_nodes(&mut self, nodes: Vec<NodeId>, freeze: Option<Freeze>) {
@@ -374,7 +414,7 @@ impl<N: SalvageNetwork> Salvage<N> {
 
     /// Returns the chosen logs, and the directory's most recent contents on any node.
     async fn read_directory(&mut self) -> Result<(ChosenLogs, DirectorySummary), SalvageError> {
-        // Each repetition has one node less.
+        // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             self.require_node()?;
             let mut logs = choose_logs(&self.surveys)?;
@@ -398,7 +438,7 @@ impl<N: SalvageNetwork> Salvage<N> {
                 ResponseKind::Directory(summary) => Some(*summary),
                 _ => None,
             };
-            let summaries = self.exchange_requests(requests.collect(), convert).await;
+            let summaries = self.read_contents(requests.collect(), convert).await;
             let Some(summaries) = summaries.into_iter().collect::<Option<Vec<_>>>() else {
                 continue;
             };
@@ -438,10 +478,12 @@ impl<N: SalvageNetwork> Salvage<N> {
 
     async fn read_world(&mut self, accepts_data_loss: bool) -> Result<SalvagedWorld, SalvageError> {
         let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog)>::new();
-        // Each repetition has one node less.
+        // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             let (chosen_logs, directory) = self.check_risks(accepts_data_loss).await?;
-            logs.retain(|_, (node, _)| self.surveys.contains_key(node));
+            logs.retain(|region, (node, _)| {
+                self.surveys.contains_key(node) && chosen_logs.contains_key(&GroupId(region.0))
+            });
             let groups = Vec::from_iter(chosen_logs.iter().filter(|&(&group, _)| {
                 group != GroupId::DIRECTORY && !logs.contains_key(&RegionId(group.0))
             }));
@@ -452,12 +494,12 @@ impl<N: SalvageNetwork> Salvage<N> {
                 ResponseKind::Region(log) => Some(log),
                 _ => None,
             };
-            let node_count = self.surveys.len();
-            let responses = self.exchange_requests(requests.collect(), convert).await;
+            let responses = self.read_contents(requests.collect(), convert).await;
+            let is_complete = responses.iter().all(Option::is_some);
             for ((group, chosen_log), log) in groups.into_iter().zip(responses) {
                 logs.extend(log.map(|log| (RegionId(group.0), (chosen_log.node, log))));
             }
-            if self.surveys.len() == node_count {
+            if is_complete {
                 let logs = logs.into_iter().map(|(id, (_, log))| (id, log)).collect();
                 self.chosen_logs = chosen_logs;
                 let report = self.build_report();

@@ -1,15 +1,34 @@
-//! A salvage takes no live offer for a lost one.
+//! A salvage ends the offers that missing commits have lost, and no other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use zinc_flux_ledger::{LostOffer, RegionId, SettledCut};
+use zinc_flux_ledger::{LostOffer, NoticeKind, Operation, RegionId, SettledCut};
 
-use super::{CANCEL, SELLER, build_offer, start_market};
+use super::{CANCEL, SELLER, build_offer, build_transfer, start_market};
 use crate::harness::TestCluster;
 
 fn list_lost_offers(cluster: &mut TestCluster) -> Vec<(RegionId, LostOffer)> {
     let states = BTreeMap::from_iter((0..9).map(|id| (RegionId(id), cluster.get_state(id))));
     SettledCut::list_lost_offers(&states, &Default::default())
+}
+
+#[test]
+fn a_lost_offer_ends_once_and_its_account_can_then_close() {
+    let mut cluster = start_market();
+    cluster.lose_commits(8, |cluster| {
+        cluster.apply_command(0, [build_offer(600)]);
+        cluster.run_for(Duration::from_secs(1));
+    });
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.list_notices(0), [NoticeKind::OfferLost]);
+    let closure = Operation::CloseAccount { account: SELLER };
+    for operation in [build_transfer(99, &[]), closure] {
+        assert_eq!(
+            cluster.execute_batch(RegionId(0), vec![operation]),
+            [Ok(None)]
+        );
+    }
 }
 
 #[test]

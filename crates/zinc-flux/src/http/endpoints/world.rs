@@ -87,6 +87,16 @@ pub async fn begin_restore(
     Extension(session): Extension<Session>,
     JsonBody(restore): JsonBody<RestorePlan>,
 ) -> JsonResult<CreationProgress> {
+    let config = session.server.node.get_config();
+    if let Some(successor_id) = restore.successor_id
+        && !config.ancestor_ids.is_empty()
+        && successor_id != config.world_id.to_string()
+    {
+        return Err(ApiError::from_invalid(format!(
+            "the backup is the output of another salvage: its successor is world {successor_id}, but the nodes' `successor` setting names {}",
+            config.world_id
+        )));
+    }
     let (plan, topology) = (decode_plan(restore.plan), restore.topology.into());
     let request = match restore.access {
         Some(access) => {
