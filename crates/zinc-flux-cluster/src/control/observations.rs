@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
-use self::restart_history::RestartHistory;
+use self::restart_history::{CrashLoop, RestartHistory};
 use super::placement::is_same_node_set;
 use crate::message::peer::{Demotion, GroupReport, NodeReport, ReplicaSummary};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
@@ -103,9 +103,12 @@ impl Observations {
         (self.restart_histories.get(&node)).is_some_and(RestartHistory::is_stopping)
     }
 
+    pub fn get_crash_loop(&self, node: NodeId) -> Option<CrashLoop> {
+        self.restart_histories.get(&node)?.get_crash_loop(self.now)
+    }
+
     pub fn is_crash_looping(&self, node: NodeId) -> bool {
-        (self.restart_histories.get(&node))
-            .is_some_and(|history| history.is_crash_looping(self.now))
+        self.get_crash_loop(node).is_some()
     }
 
     /// Returns whether `observer` reports that it does not hear `node`, which one of its groups needs.

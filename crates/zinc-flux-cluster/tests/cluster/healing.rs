@@ -24,6 +24,16 @@ impl TestCluster {
         self.run_step();
         self.kill_process(node);
     }
+
+    /// Kills and restarts `nodes` together `crash_count` times, once in 1.5 s.
+    fn crash_nodes(&mut self, nodes: &[u32], crash_count: u32) {
+        for _ in 0..crash_count {
+            nodes.iter().for_each(|&node| self.kill_process(node));
+            self.run_for(Duration::from_millis(500));
+            nodes.iter().for_each(|&node| self.start_node(node));
+            self.run_for(Duration::from_secs(1));
+        }
+    }
 }
 
 fn count_leaders(cluster: &mut TestCluster, node: u32) -> u32 {

@@ -23,11 +23,13 @@ const MIN_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// it may restart meanwhile.
 const COPY_BYTES_PER_S: f64 = (32 << 20) as f64;
 const MAX_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The silence of a whole rack after which groups do without it. Until they have spread out again,
-/// they cannot survive the loss of another, so a brief outage must not cause that.
+/// The silence or the crashes of a whole rack after which groups do without it. Until they have spread
+/// out again, they cannot survive the loss of another, so a brief outage must not cause that.
 const RACK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that has missed a report may have failed together with the one that is being replaced.
 const MAX_SUBSTITUTE_SILENCE: Duration = Duration::from_millis(1100);
+/// The time without a crash after which a node in a crash loop is better than no substitute.
+const MIN_FALLBACK_UPTIME: Duration = Duration::from_secs(10);
 /// A move may copy this many times more slowly than [`COPY_BYTES_PER_S`] before it is abandoned.
 const MOVE_COPY_FACTOR: u32 = 16;
 /// The time after the return of a node in which the other machines of its rack are expected.
@@ -129,7 +131,9 @@ impl Healer {
         topology: &Topology,
     ) -> usize {
         let nodes = (view.members.keys().copied()).filter(|&node| {
-            !is_rejected(view, observations, node)
+            view.members[&node].state == MemberState::Active
+                && (observations.get_crash_loop(node))
+                    .is_none_or(|crash_loop| crash_loop.crashing_duration < RACK_TIMEOUT)
                 && !observations.has_hung_disk(node)
                 && self.get_silence(observations, node) < RACK_TIMEOUT
         });
@@ -142,15 +146,19 @@ impl Healer {
         observations: &Observations,
         topology: &Topology,
     ) -> RepairLimits {
-        let substitutes = (view.members.keys().copied()).filter(|&node| {
+        let nodes = (view.members.keys().copied()).filter(|&node| {
             is_usable(view, observations, node)
-                && !observations.is_crash_looping(node)
+                && (observations.get_crash_loop(node))
+                    .is_none_or(|crash_loop| crash_loop.stable_duration >= MIN_FALLBACK_UPTIME)
                 && !observations.is_stopping(node)
                 && self.get_silence(observations, node) < MAX_SUBSTITUTE_SILENCE
         });
+        let (fallback_nodes, substitutes) =
+            nodes.partition(|&node| observations.is_crash_looping(node));
         RepairLimits {
             rack_count: self.count_required_racks(view, observations, topology),
-            substitutes: substitutes.collect(),
+            substitutes,
+            fallback_nodes,
             awaits_nodes: self.live_node_count < view.iter_members().count()
                 && observations.now < self.return_time + RACK_RETURN_TIMEOUT,
         }
@@ -195,6 +203,8 @@ impl Healer {
                 group,
                 leader,
                 nodes: nodes.clone(),
+                has_crash_loop: (lost_nodes.iter())
+                    .any(|&node| observations.is_crash_looping(node)),
                 lost_nodes,
                 avoided_nodes: moves.list_avoided_nodes(group),
             })

@@ -9,6 +9,14 @@ use crate::message::peer::NodeReport;
 /// A node is in a crash loop from its second crash within this time, until it has had none for as long.
 const CRASH_LOOP_WINDOW: Duration = Duration::from_secs(60);
 
+/// A crash loop that has not ended.
+pub(in crate::control) struct CrashLoop {
+    /// The time from the crash that began the loop to the latest one.
+    pub crashing_duration: Duration,
+    /// The time since the latest crash.
+    pub stable_duration: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct RestartHistory {
     /// Those of the latest two processes, the newer one first.
@@ -17,6 +25,7 @@ pub(super) struct RestartHistory {
     is_stopping: bool,
     /// The first report after the latest crash.
     crash_time: Option<Duration>,
+    loop_start_time: Duration,
     loop_end_time: Duration,
 }
 
@@ -29,6 +38,9 @@ impl RestartHistory {
                 && let Some(previous_time) = self.crash_time.replace(now)
                 && now < previous_time + CRASH_LOOP_WINDOW
             {
+                if now >= self.loop_end_time {
+                    self.loop_start_time = now;
+                }
                 self.loop_end_time = now + CRASH_LOOP_WINDOW;
             }
             (self.boot_ids, self.is_stopping) = ([boot_id, self.boot_ids[0]], false);
@@ -40,7 +52,11 @@ impl RestartHistory {
         self.is_stopping
     }
 
-    pub fn is_crash_looping(&self, now: Duration) -> bool {
-        now < self.loop_end_time
+    pub fn get_crash_loop(&self, now: Duration) -> Option<CrashLoop> {
+        let crash_time = self.crash_time.filter(|_| now < self.loop_end_time)?;
+        Some(CrashLoop {
+            crashing_duration: crash_time.saturating_sub(self.loop_start_time),
+            stable_duration: now.saturating_sub(crash_time),
+        })
     }
 }

@@ -20,6 +20,8 @@ pub(in crate::control) struct Repair {
     pub nodes: ReplicaNodes,
     /// Those of `nodes` that are dead or draining.
     pub lost_nodes: ReplicaNodes,
+    /// Whether one of `lost_nodes` is in a crash loop, so that a fallback node is no improvement.
+    pub has_crash_loop: bool,
     /// The substitutes to take last, in this order.
     pub avoided_nodes: Vec<NodeId>,
 }
@@ -30,6 +32,8 @@ pub(in crate::control) struct RepairLimits {
     pub rack_count: usize,
     /// The nodes that can store a new replica now.
     pub substitutes: Vec<NodeId>,
+    /// The nodes that are in a crash loop but have run for a while. They serve if no substitute does.
+    pub fallback_nodes: Vec<NodeId>,
     /// Whether further nodes may be about to return. A group that only lacks a rack then waits
     /// instead of exceeding a node's share, so that the first machine of a rack does not get all.
     pub awaits_nodes: bool,
@@ -60,7 +64,12 @@ impl Planner<'_> {
             let completed_nodes = self.complete_survivors(&survivors, avoided_nodes, limits);
             for repair in repairs {
                 // Without a substitute, a lost node stays in the set, because it may return.
-                let nodes = (self.topology).fill_set(completed_nodes.clone(), &repair.nodes);
+                let mut candidates = limits.fallback_nodes.clone();
+                candidates.retain(|&node| {
+                    !repair.has_crash_loop && !self.topology.shares_rack(node, &completed_nodes)
+                });
+                candidates.extend(repair.nodes.iter().copied());
+                let nodes = (self.topology).fill_set(completed_nodes.clone(), &candidates);
                 let nodes = if nodes.len() < repair.nodes.len()
                     || is_same_node_set(&nodes, &repair.nodes)
                 {

@@ -143,12 +143,14 @@ impl Scenario {
                 leader: live_nodes[0],
                 nodes: nodes.clone(),
                 lost_nodes,
+                has_crash_loop: false,
                 avoided_nodes: Vec::new(),
             })
         });
         let limits = RepairLimits {
             rack_count: planner.count_available_racks(),
             substitutes: self.view.members.keys().copied().filter(is_live).collect(),
+            fallback_nodes: Vec::new(),
             awaits_nodes: false,
         };
         planner.plan_repairs(&Vec::from_iter(repairs), &limits);

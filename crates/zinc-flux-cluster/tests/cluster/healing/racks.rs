@@ -167,3 +167,17 @@ fn the_first_node_of_a_returning_rack_gets_every_group_only_after_30_s() {
     );
     cluster.wait_until(20, |cluster| count_groups_sharing_racks(cluster) == 0);
 }
+
+#[test]
+fn a_rack_in_a_crash_loop_keeps_its_replicas_for_10_s_of_crashes() {
+    let mut cluster = start_world(6, 12);
+    cluster.crash_nodes(&[1, 4], 2);
+    for _ in 0..70 {
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(count_groups_sharing_racks(&mut cluster), 0);
+    }
+    cluster.crash_nodes(&[1, 4], 12);
+    // The crash loop ends 60 s after the last crash.
+    cluster.run_for(Duration::from_secs(50));
+    assert_racks_are_restored(&mut cluster);
+}

@@ -111,3 +111,18 @@ fn a_target_with_a_slow_disk_does_not_count_as_unreachable() {
     let target_nodes = cluster.get_status(0).regions[4].group.target_nodes.clone();
     assert_eq!(target_nodes[..], [4, 5, 7].map(NodeId));
 }
+
+#[test]
+fn a_node_that_has_run_for_10_s_after_a_crash_loop_is_the_last_substitute() {
+    let mut cluster = start_world(4, 8);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.crash_nodes(&[3], 3);
+    cluster.wait_until(5, |cluster| is_replaced(cluster, 3));
+    cluster.kill_node(1);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(count_placements(&mut cluster, 0, 3), 0);
+    cluster.wait_until(10, |cluster| is_replaced(cluster, 1));
+    let version = cluster.get_core(0).get_cluster_view().version;
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+}
