@@ -248,3 +248,32 @@ fn silence_and_one_lost_machine_need_no_operator_with_spare_machines() {
     let [totals, ..] = compare_policies(6, policies);
     assert_eq!(totals.silence_count, 0);
 }
+
+/// Until the second fault, no node can tell the two schedules apart, so no delay serves both.
+#[test]
+fn a_demotion_delay_tolerates_either_an_early_restart_or_an_early_loss() {
+    use FaultKind::*;
+    let build_fault = |kind, node, start_ms, end_ms| Fault {
+        kind,
+        node: NodeId(node),
+        closes_connections: false,
+        start_ms,
+        end_ms,
+    };
+    for (first_node, second_node) in [(0, 1), (1, 0), (1, 2)] {
+        let schedules = [(MachineLoss, Restart), (Isolation, MachineLoss)].map(|kinds| {
+            [
+                build_fault(kinds.0, first_node, 0, 2500),
+                build_fault(kinds.1, second_node, 2000, 3000),
+            ]
+        });
+        for (silence_ms, expected_remedies) in [
+            (1500, [None, Some(Remedy::EmptyNode)]),
+            (5000, [Some(Remedy::Release), None]),
+        ] {
+            let policy = build_policy(250, silence_ms);
+            let remedies = schedules.map(|faults| run_schedule(1, &faults, 6, policy).remedy);
+            assert_eq!(remedies, expected_remedies, "{policy:?}: {schedules:?}");
+        }
+    }
+}
