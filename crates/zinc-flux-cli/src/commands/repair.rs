@@ -9,10 +9,11 @@ use zinc_flux_api::{ClusterStatus, GroupStatus, RecoveryReport, RecoveryRequest}
 use zinc_flux_client::{Client, ClientError};
 
 use crate::arguments::{Group, RecoverArguments};
-use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
 
+/// A release spends about 6 s waiting for the silent node, so many run at once.
+const CONCURRENT_RELEASE_COUNT: usize = 128;
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
 pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Result<()> {
@@ -95,7 +96,7 @@ async fn recover_leaderless_groups(
                 client.recover_shard(shard.id, request.clone()).await,
             )
         })
-        .buffered(CONCURRENT_REQUEST_COUNT);
+        .buffered(CONCURRENT_RELEASE_COUNT);
     while let Some((shard, result)) = results.next().await {
         print_result(&format!("registry shard {shard}"), result)?;
     }
@@ -107,7 +108,7 @@ async fn recover_leaderless_groups(
                 client.recover_region(region.id, request.clone()).await,
             )
         })
-        .buffered(CONCURRENT_REQUEST_COUNT);
+        .buffered(CONCURRENT_RELEASE_COUNT);
     while let Some((region, result)) = results.next().await {
         print_result(&format!("region {region}"), result)?;
     }
