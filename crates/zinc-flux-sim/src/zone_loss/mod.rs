@@ -10,15 +10,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
-use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{StopMode, Workload};
 
 use crate::{Action, Outcome, Scenario};
 
 const ZONE_COUNT: u32 = 3;
 const MAX_OUTAGE: Duration = Duration::from_millis(500);
-/// A survivor does not count its own pauses against a peer, so one with half of its time needs twice as long.
-const MAX_OUTAGE_WITH_CPU_STEAL: Duration = Duration::from_secs(1);
 /// A move to three other nodes has fewer steps.
 const MAX_STEP_COUNT: u32 = 45;
 
@@ -136,8 +133,6 @@ impl ZoneLossSchedule {
             let action = Action::MoveRegion(RegionId(region), draw_nodes(rng, nodes_per_zone));
             scenario.actions.push((time, action));
         }
-        let has_cpu_steal = (scenario.workload.faults.iter())
-            .any(|fault| matches!(fault.kind, FaultKind::CpuSteal { .. }));
         let loss = ZoneLoss {
             zone: rng.u32(..ZONE_COUNT),
             stop_mode: choose_value(
@@ -147,11 +142,7 @@ impl ZoneLossSchedule {
             region_move: (RegionId(0), draw_nodes(rng, nodes_per_zone)),
             step_count: rng.u32(..MAX_STEP_COUNT),
             returns: rng.bool(),
-            max_outage: if has_cpu_steal {
-                MAX_OUTAGE_WITH_CPU_STEAL
-            } else {
-                MAX_OUTAGE
-            },
+            max_outage: MAX_OUTAGE,
             measurement: Arc::default(),
         };
         Self {
