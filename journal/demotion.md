@@ -60,6 +60,26 @@ On three nodes, 1,155 schedules need `region recover` without demotion. With 250
 - The cost: on four or more machines, a restart must follow a silent loss by about 4 s instead of 2 s, or else it needs `region recover`.
   `loss_and_restart_zirconia.toml` therefore restarts after 6 s.
 
+### Can a policy keep the restart after 2 s?
+
+No delay can. Until the second fault, a machine that is lost and followed by a restart looks the same as one that is paused and followed by a loss. That holds for the
+other follower and the directory too, so their confirmation adds nothing. `outages.rs` asserts both outcomes. Seeds 20,000 to 21,999, on six nodes:
+
+| Demotion after silence | Replacement after | `region recover` | Empty node | Salvage | Any | Of those, only silence and one loss |
+|---|---|---|---|---|---|---|
+| 1 s | 3 s | 64 | 57 | 24 | 145 | 5 |
+| 1.5 s | 3 s | 70 | 46 | 28 | 144 | 3 |
+| 1.9 s | 3 s | 73 | 44 | 29 | 146 | 2 |
+| 2.5 s | 3 s | 76 | 39 | 33 | 148 | 0 |
+| **5 s** | **3 s** | 80 | 38 | 33 | 151 | 0 |
+| 5 s | 1.5 s | 71 | 23 | 29 | 123 | 0 |
+
+Only a replacement that is complete within 2 s serves both. The last row models that, but the real one takes 3.3 to 5.6 s: it waits for reports and rounds
+that are a second apart, and then copies. It would also copy the state of every machine that pauses for 1.5 s, and would not cover a whole zone.
+
+The workload named nodes by index. Since a new world starts packed, those held no common group, and it passed with either timing without one failover.
+It now targets the successive leaders of two regions. The restart after 2 s is [N730](bug-N730-early-restart-beside-silent-loss.md).
+
 ## Rules that the cost required
 
 The rules on recoveries describe 0.3.0. [`release.md`](release.md) has their replacement.

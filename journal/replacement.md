@@ -22,6 +22,12 @@ it now ends when a voter fails. Three later runs, on a busier host, took 5.1, 5.
 Their unaffected borders had a p99 of 106, 41 and 42 ms during the repair, against 78, 51 and 41 ms over the whole run. That host was too noisy to show
 whether a repair stays within one frame. A node that is killed 1 s after each start lost its replicas after 5 s.
 
+## A crash loop is not always worse than the alternative
+
+Independent runs found two cases. A zone that lost its power twice within a minute and then stayed up was emptied at once, so every group had two voters in one
+zone for 60 s. A zone now counts as working until its crashes have continued for 10 s, like a silent one. And a lost voter waited up to 60 s while the only spare
+had crashed twice, the likely cause of seed 107871 at 04f94b5. Such a node is now the last substitute once it has run for 10 s. It never replaces another node in a crash loop.
+
 ## Abandoning a move
 
 The placement returns to the present voters, which then get the ordinary repair. The failed targets go last among the substitutes, and are not excluded,
