@@ -14,6 +14,7 @@ at that frame skips a tick, which counts as late until the next. The library's s
 On a machine with four times more runnable threads than cores, 3,557 occurred in 30 minutes. A node that is not scheduled for
 115 ms cannot be told from a failed one, so starvation would explain them, but we have not shown that for the original runs.
 A longer timeout for all would break the promised detection time, so a node now [announces its own pauses](failure-timeouts.md), and only the first can
-cause a failover. The test is `availability::cpu_steal_causes_no_failover_after_its_first_second`.
+cause a failover. The test is `availability::cpu_steal_causes_no_failover_after_its_first_second`, and
+`known_limits::first_cpu_steal_of_200_ms_causes_no_failover` is the expected failure.
 
 **Cost.** N23's, and a slower detection of a machine that has recently paused.

@@ -295,7 +295,7 @@ impl ChangeTracker {
             let count = Some(column.get_checkpoint_count());
             // An overdrawn column shows its checkpoint, which may be older than the previous scan.
             if std::mem::replace(&mut tracked.checkpoint_count, count) == count
-                && !column.is_current()
+                && !column.includes_logged_writes()
             {
                 continue;
             }

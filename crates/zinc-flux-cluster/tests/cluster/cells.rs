@@ -135,6 +135,32 @@ fn change_stream_never_returns_to_an_older_checkpoint() {
 }
 
 #[test]
+fn change_stream_shows_commands_while_rewindable_sources_have_no_cell() {
+    let mut cluster = start_idle_world();
+    let (now, core) = (cluster.get_now(), cluster.get_core(0));
+    let mut tick = core.begin_tick(now, REGION_0).unwrap();
+    (tick.apply_rewindable_sources(ORE, "rain", 100, &[1; 4])).unwrap();
+    core.commit_tick(now, tick.seal(Duration::ZERO)).unwrap();
+    let mut cursor = None;
+    for mined_total in [5, 10] {
+        cluster.execute_operation(REGION_0, mine_ore(5));
+        let request = RegionRequest::ReadChanges {
+            cursor,
+            quantities: None,
+        };
+        let response = cluster.execute_region_request(REGION_0, request).unwrap();
+        let changes = expect_variant!(response, RegionResponse::Changes);
+        cursor = Some(changes.cursor);
+        // Cells 0 and 1 are on the border, which had flow before the world became idle.
+        let changed_cells = (changes.cells.iter().flat_map(|(_, cells)| cells.clone()))
+            .filter(|&(cell, value)| cell > 1 && value != INITIAL_CELL_VALUE);
+        let expected_cell = (9, INITIAL_CELL_VALUE - mined_total);
+        assert_eq!(Vec::from_iter(changed_cells), [expected_cell]);
+    }
+    assert_eq!(read_cells(&mut cluster)[100], INITIAL_CELL_VALUE + 1);
+}
+
+#[test]
 fn export_shows_the_live_values() {
     let mut cluster = start_idle_world();
     let expected = overdraw_border(&mut cluster);

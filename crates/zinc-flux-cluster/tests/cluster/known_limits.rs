@@ -122,3 +122,21 @@ fn nodes_that_are_isolated_together_close_their_connections() {
         "node 5 fails commands and keeps its connections"
     );
 }
+
+/// A node announces a pause only afterwards, so its followers cannot tell the first from a failure.
+#[test]
+#[should_panic(expected = "CPU steal has caused a failover")]
+fn first_cpu_steal_of_200_ms_causes_no_failover() {
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    cluster.run_for(Duration::from_secs(3));
+    let leader = cluster.wait_for_leader(REGION_0);
+    cluster.nodes[leader as usize].stall_ms = 100;
+    cluster.run_for(Duration::from_millis(200));
+    cluster.nodes[leader as usize].stall_ms = 0;
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(
+        cluster.wait_for_leader(REGION_0),
+        leader,
+        "CPU steal has caused a failover"
+    );
+}

@@ -14,7 +14,7 @@ pub struct LoggedColumn<'a> {
     pub(super) field: &'a LoggedField,
     /// The net border flow into each cell since the checkpoint.
     pub(super) flows: BTreeMap<u32, i128>,
-    is_current: bool,
+    includes_logged_writes: bool,
 }
 
 impl LoggedFields {
@@ -26,14 +26,16 @@ impl LoggedFields {
         let mut column = LoggedColumn {
             field,
             flows,
-            is_current: false,
+            includes_logged_writes: false,
         };
         let (mut placed_units, mut is_in_range) = (0, true);
         column.for_each_change(|cell, change| {
             placed_units += change;
             is_in_range &= u64::try_from(i128::from(field.values.get_value(cell)) + change).is_ok();
         });
-        column.is_current = is_in_range && placed_units == field.get_unsettled_units(links);
+        let logged_units =
+            (field.get_unsettled_units(links)).wrapping_sub(field.pool.get_net_units());
+        column.includes_logged_writes = is_in_range && placed_units == logged_units;
         Some(column)
     }
 }
@@ -47,10 +49,15 @@ impl crate::RegionState {
 }
 
 impl LoggedColumn<'_> {
-    /// Returns whether the values include every committed write. Otherwise they are those of the
-    /// latest checkpoint, because a cell is overdrawn or deferred units have no cell yet.
+    /// Returns whether the values include every committed write, also the rewindable sources and sinks.
     pub fn is_current(&self) -> bool {
-        self.is_current
+        self.includes_logged_writes && self.field.pool.get_net_units() == 0
+    }
+
+    /// Returns whether the values are those with which a new leader would start. Otherwise they are
+    /// those of the latest checkpoint, because a cell is overdrawn or deferred units have no cell yet.
+    pub fn includes_logged_writes(&self) -> bool {
+        self.includes_logged_writes
     }
 
     /// Returns the number of checkpoints that this replica has applied to the quantity.
@@ -69,7 +76,7 @@ impl LoggedColumn<'_> {
         values.resize(offset + cells.len(), 0);
         let values = &mut values[offset..];
         self.field.values.add_range_to(cells.clone(), values);
-        if self.is_current {
+        if self.includes_logged_writes {
             self.field.exact_writes.add_range_to(cells.clone(), values);
             for (&cell, &flow) in self.flows.range(cells.start as u32..cells.end as u32) {
                 let value = &mut values[cell as usize - cells.start];
