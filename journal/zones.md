@@ -45,8 +45,8 @@ configuration, or its entry into a term, because the `raft` crate applies a conf
 None lost data or needed an operator, and 322 hit a joint configuration. On real processes (`dev` profile, 8 cores of a shared machine), `zone_loss.toml`
 paused regions for 223 ms at the median and at most 548 ms, and had three replicas after 11.6 s.
 
-Thirteen schedules miss 500 ms. In two, seeds 402 and 945, a survivor's syncs take over 40 ms, and it gives a peer eight syncs to answer; the example reports them as failures.
-In the others a survivor has 50% CPU steal, for which the example's limit was raised to 1 s once this was understood. We guessed that the 300 ms before an idle peer's first
+Thirteen schedules miss 500 ms. In two, seeds 402 and 945, a survivor's syncs take over 40 ms, and it gives a peer eight syncs to answer.
+In the others a survivor has 50% CPU steal, for which the example's limit was briefly raised to 1 s. It is 500 ms again, so the example fails on all 13. We guessed that the 300 ms before an idle peer's first
 probe was the cause. With 200 ms, 4 of 400 schedules missed instead of 6, and the median stayed at 232 ms, so that was reverted. The likelier cause is that an
 observer does not count its own pauses against a peer, and restarts a part of the timeout after each. That rule keeps an overloaded
 machine from causing failovers, so it stays.
