@@ -169,6 +169,11 @@ static void test_interior_writes(const ZfNode* node) {
   CHECK_OK(zf_tick_apply_rewindable_sources(tick, kOre, "sunlight", 0, (uint64_t[]){4}, 1));
   CHECK(has_cells(tick, (uint64_t[]){34, 300, 295, 400}));
   CHECK_OK(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, (uint64_t[]){4}, 1));
+  const uint64_t amounts[] = {1, UINT64_MAX};
+  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "sunlight", 0, amounts, 2), REFUSED, "cell 1");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, amounts, 2), REFUSED, "cell 1");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "", 0, amounts, 1), INVALID_ARGUMENT, "reason");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, NULL, 1), INVALID_ARGUMENT, "NULL");
   CHECK(has_cells(tick, (uint64_t[]){30, 300, 295, 400}));
   commit_tick(node, tick);
 }
