@@ -49,7 +49,8 @@ def collect_commands(history: History, report: Report) -> dict[str, Command]:
         key, status = event["key"], event["status"]
         command = commands.setdefault(key, Command(event["region"], key, event["operations"]))
         command.is_modeled = event.get("is_modeled", True)
-        report.statistics["streamed results"] += event.get("is_streamed", False)
+        if "encoding" in event:
+            report.statistics[f"results on {event['encoding']} streams"] += 1
         command.start = min(command.start, event["start"])
         report.statistics[f"command attempts with status {status}"] += 1
         if status in RETRYABLE_STATUSES:

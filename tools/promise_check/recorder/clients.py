@@ -8,10 +8,22 @@ import base64
 import itertools
 import random
 import threading
+import time
 from functools import partial
 
-from ..history import JsonObject
-from .session import Response, Session, generate_key, retry_request, wait_until
+from ..history import RETRYABLE_STATUSES, JsonObject
+from .session import (
+    Response,
+    Session,
+    generate_consecutive_keys,
+    generate_key,
+    retry_request,
+    wait_until,
+)
+
+MAX_PIPELINE_LENGTH = 40
+# The feed must retain every command until the run has read it.
+PIPELINE_INTERVAL_S = 0.5
 
 
 class Workload:
@@ -134,6 +146,36 @@ class ContendingClient:
             {"type": rng.choice(("get", "delete")), "key": workload.quantity, **precondition},
         )
         return rng.choices(operations, weights=(2, 3, 3, 2, 1))[0]
+
+
+class PipeliningClient(ContendingClient):
+    """Sends commands with consecutive keys together, so that a region stores them as runs."""
+
+    def _execute_command(self, region: int) -> None:
+        """A refusal, an output, a tick or every 32nd key ends a run."""
+        source = partial(self._workload.build_operation, "source", credit={"cell": 0})
+        keys = generate_consecutive_keys(self._rng.randint(2, MAX_PIPELINE_LENGTH))
+        commands: list[JsonObject] = []
+        for key in keys:
+            is_plain = self._rng.random() < 0.85
+            operation = (
+                source(self._rng.randint(1, 50)) if is_plain else self._generate_operation(region)
+            )
+            commands.append({"region": region, "key": key, "operations": [operation]})
+        # A key that is left out and sent later lies in the block of a run, but not in the run.
+        late_command = self._rng.choice(commands)
+        self._session.send_stream([command for command in commands if command is not late_command])
+        retry_request(lambda: select_retryable_response(self._session.send_stream(commands)))
+        self._completed_commands += commands
+        earlier_commands = self._rng.choices(self._completed_commands[-1000:], k=5)
+        self._session.send_stream(earlier_commands)
+        self._reuse_key(self._rng.choice(commands))
+        time.sleep(PIPELINE_INTERVAL_S)
+
+
+def select_retryable_response(responses: list[Response]) -> Response:
+    """Returns one of `responses`, which is retryable if any is."""
+    return max(responses, key=lambda response: response.status in RETRYABLE_STATUSES)
 
 
 class CarryingClient:

@@ -1,16 +1,14 @@
 """Floods a region, and checks that it has not executed the commands that it did not admit."""
 
 import base64
-import http.client
-import json
 import random
 import time
-from contextlib import closing, suppress
 from functools import partial
 
 from ..history import JsonObject
 from .clients import Workload
-from .session import TRANSPORT_ERRORS, Session, generate_key, retry_request
+from .command_stream import StreamEncoding
+from .session import Session, generate_key, retry_request
 
 MARKER_COUNT = 40
 # Each of these repetitions takes 16 KiB of credit. Together they take three times the minimum.
@@ -37,10 +35,11 @@ class FloodingClient:
         Repetitions are cheap, so they exhaust the credit mostly while a fault delays the region.
         """
         region, get = self._rng.choice(self._regions), {"type": "get", "key": self._state_key}
-        line = encode_line(
-            region, generate_key(), [self._build_delete()] * OPERATIONS_PER_REPEATED_LINE
-        )
+        encoding = self._session.choose_encoding()
+        deletes = [self._build_delete()] * OPERATIONS_PER_REPEATED_LINE
+        line = encode_message(encoding, region, generate_key(), deletes)
         self._flood_region(
+            encoding,
             region,
             [line * REPEATED_LINES_PER_MARKER] * MARKER_COUNT,
             REPEATED_LINES_PER_MARKER,
@@ -54,13 +53,15 @@ class FloodingClient:
         put = {"type": "put", "key": self._state_key, "value": value}
         get = {"type": "get", "key": f"{self._state_key}-absent"}
         for _ in range(MAX_FINAL_FLOOD_COUNT):
+            encoding = self._session.choose_encoding()
             fillers = [
                 b"".join(
-                    encode_line(region, generate_key(), [put]) for _ in range(PUT_LINES_PER_MARKER)
+                    encode_message(encoding, region, generate_key(), [put])
+                    for _ in range(PUT_LINES_PER_MARKER)
                 )
                 for _ in range(MARKER_COUNT)
             ]
-            if self._flood_region(region, fillers, PUT_LINES_PER_MARKER, get):
+            if self._flood_region(encoding, region, fillers, PUT_LINES_PER_MARKER, get):
                 return
 
     def _build_delete(self) -> JsonObject:
@@ -68,16 +69,22 @@ class FloodingClient:
         return {"type": "delete", "key": self._state_key, "expected_version": 1}
 
     def _flood_region(
-        self, region: int, fillers: list[bytes], filler_line_count: int, marker: JsonObject
+        self,
+        encoding: StreamEncoding,
+        region: int,
+        fillers: list[bytes],
+        filler_line_count: int,
+        marker: JsonObject,
     ) -> bool:
         """Sends a marker after each of `fillers`. Returns whether one was not admitted."""
         keys = {
             (index + 1) * (filler_line_count + 1) - 1: generate_key()
             for index in range(len(fillers))
         }
-        lines = (encode_line(region, key, [marker]) for key in keys.values())
+        lines = (encode_message(encoding, region, key, [marker]) for key in keys.values())
         payload = b"".join(filler + line for filler, line in zip(fillers, lines, strict=True))
-        problems = self._send_payload(payload, set(keys))
+        replies = self._session.stream_payload(encoding, payload, set(keys), 2)
+        problems = {index: reply["problem"] for index, reply in replies if "problem" in reply}
         indexes = [
             index for index, problem in problems.items() if problem["code"] == "not_admitted"
         ]
@@ -96,29 +103,9 @@ class FloodingClient:
             )
         return bool(indexes)
 
-    def _send_payload(self, payload: bytes, indexes: set[int]) -> dict[int, JsonObject]:
-        """Sends `payload` on a new stream, and returns the problems of the lines with `indexes`."""
-        session = self._session
-        problems: dict[int, JsonObject] = {}
-        upgrade = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
-        with suppress(*TRANSPORT_ERRORS), closing(session.open_connection(None, 2)) as connection:
-            connection.request(
-                "GET", "/v1/commands/stream", headers=session.authorization | upgrade
-            )
-            with connection.sock.makefile("rb") as reader:
-                if b" 101 " not in reader.readline():
-                    return {}
-                http.client.parse_headers(reader)
-                connection.sock.sendall(payload)
-                while indexes and (line := reader.readline()).endswith(b"\n"):
-                    reply = json.loads(line)
-                    answered_indexes = indexes.intersection(reply.get("indexes", []))
-                    indexes -= answered_indexes
-                    if "problem" in reply:
-                        problems |= dict.fromkeys(answered_indexes, reply["problem"])
-        return problems
 
-
-def encode_line(region: int, key: str, operations: list[JsonObject]) -> bytes:
+def encode_message(
+    encoding: StreamEncoding, region: int, key: str, operations: list[JsonObject]
+) -> bytes:
     """Returns one command of a stream."""
-    return json.dumps({"region": region, "key": key, "operations": operations}).encode() + b"\n"
+    return encoding.encode_command({"region": region, "key": key, "operations": operations})

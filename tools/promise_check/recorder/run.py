@@ -10,7 +10,7 @@ from pathlib import Path
 
 from ..history import JsonObject
 from .accounts import CreatingClient, TradingClient
-from .clients import CarryingClient, ContendingClient, TouringClient, Workload
+from .clients import CarryingClient, ContendingClient, PipeliningClient, TouringClient, Workload
 from .faults import FaultInjector
 from .local_cluster import LocalCluster
 from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
@@ -66,6 +66,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
             injector.run_round()
             wait_until(backup_taker.has_backup, "a backup of the earlier version")
             injector.upgrade_nodes(options.binary, options.upgrade_signal)
+        start_clients(2, lambda rng: PipeliningClient(session, workload, rng).run_step)
         start_clients(1, lambda rng: TouringClient(session, workload, rng).run_step)
         start_clients(1, lambda rng: CreatingClient(session, workload, rng).run_step)
         if session.has_trades:

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from ..history import NO_RESPONSE, RETRYABLE_STATUSES, HistoryWriter, JsonObject
+from .command_stream import BINARY, JSON_LINES, StreamEncoding, exchange_messages
 
 # Above the server's 5 s limit, so that a client also receives its 503 responses.
 REQUEST_TIMEOUT_S = 7.0
@@ -23,6 +24,7 @@ CONNECT_TIMEOUT_S = 1.0
 # After a failed connection, a node is skipped for this many times the duration of the attempt.
 RETRY_DELAY_FACTOR = 5
 PROGRESS_TIMEOUT_S = 180.0
+STREAMED_ATTEMPT_FRACTION = 0.3
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -52,6 +54,12 @@ def generate_key(offset_s: float = 0) -> str:
     """Returns a UUIDv7 that is dated `offset_s` after the current time."""
     time_ms = int((time.time() + offset_s) * 1000)
     return str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)))
+
+
+def generate_consecutive_keys(count: int) -> list[str]:
+    """Returns `count` keys, up to 1,024, of which each is one greater than the previous one."""
+    first_key = uuid.UUID(generate_key()).int >> 10 << 10
+    return [str(uuid.UUID(int=first_key + index)) for index in range(count)]
 
 
 class Session:
@@ -151,8 +159,15 @@ class Session:
 
         `is_modeled` tells the checker to replay it on the model of `region`.
         """
-        command = {"region": region, "key": generate_key(), "operations": operations}
-        return retry_request(lambda: self.send_command(command | {"is_modeled": is_modeled}))
+        key = generate_key()
+        command = {"region": region, "key": key, "operations": operations, "is_modeled": is_modeled}
+
+        def send_attempt() -> Response:
+            if random.random() < STREAMED_ATTEMPT_FRACTION:
+                return self.send_stream([command])[0]
+            return self.send_command(command)
+
+        return retry_request(send_attempt)
 
     def send_batch(self, commands: list[JsonObject]) -> None:
         """Records one attempt of each of `commands`, sent in one request."""
@@ -164,28 +179,34 @@ class Session:
                 status, body = decode_batch_result(body["results"][index])
             self.history.append_event("command", start=start, **command, status=status, body=body)
 
-    def send_stream(self, commands: list[JsonObject]) -> None:
+    def choose_encoding(self) -> StreamEncoding:
+        """Returns a random one of the encodings that `binary` has."""
+        version = tuple(map(int, read_version(self.binary).split(".")[:2]))
+        return random.choice((JSON_LINES, BINARY)) if version >= (0, 4) else JSON_LINES
+
+    def stream_payload(
+        self, encoding: StreamEncoding, payload: bytes, indexes: set[int], timeout_s: float
+    ) -> Iterator[tuple[int, JsonObject]]:
+        """Sends `payload` on a new stream, and yields those replies to `indexes` that arrive."""
+        with (
+            suppress(*TRANSPORT_ERRORS),
+            closing(self.open_connection(None, timeout_s)) as connection,
+        ):
+            yield from exchange_messages(connection, self.authorization, encoding, payload, indexes)
+
+    def send_stream(self, commands: list[JsonObject]) -> list[Response]:
         """Records one attempt of each of `commands`, sent on a new command stream."""
-        start, pending_commands = time.monotonic(), dict(enumerate(commands))
-        headers = self.authorization | {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
-        with suppress(*TRANSPORT_ERRORS), closing(self.open_connection(None, 1)) as connection:
-            connection.request("GET", "/v1/commands/stream", headers=headers)
-            with connection.sock.makefile("rb") as reader:
-                is_upgraded = b" 101 " in reader.readline()
-                http.client.parse_headers(reader)
-                lines = (json.dumps(command) + "\n" for command in commands if is_upgraded)
-                connection.sock.sendall("".join(lines).encode())
-                while (
-                    is_upgraded and pending_commands and (line := reader.readline()).endswith(b"\n")
-                ):
-                    result = json.loads(line)
-                    for index in result.get("indexes", []):
-                        fields = pending_commands.pop(index) | decode_batch_result(result)._asdict()
-                        self.history.append_event(
-                            "command", start=start, is_streamed=True, **fields
-                        )
-        for command in pending_commands.values():
-            self.history.append_event("command", start=start, **command, status=NO_RESPONSE)
+        start, encoding = time.monotonic(), self.choose_encoding()
+        payload = b"".join(map(encoding.encode_command, commands))
+        responses = [Response(NO_RESPONSE, None)] * len(commands)
+        for index, reply in self.stream_payload(encoding, payload, set(range(len(commands))), 1):
+            responses[index] = decode_batch_result(reply)
+            fields = commands[index] | responses[index]._asdict()
+            self.history.append_event("command", start=start, encoding=encoding.name, **fields)
+        for command, response in zip(commands, responses, strict=True):
+            if response.status == NO_RESPONSE:
+                self.history.append_event("command", start=start, **command, status=NO_RESPONSE)
+        return responses
 
     def record_read(self, kind: str, path: str, **fields: object) -> Response:
         """Records one GET as an event with `kind` and `fields`."""
