@@ -26,11 +26,15 @@ from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 OPERATIONS = [zf.RequireAccount(42)]
 TIMEOUT_S = 60
 RETRY_AFTER_MS = 20
+# A mock node's status for 503 with the code `overloaded`.
+OVERLOADED = 599
 
 
 def create_result(status: int) -> dict[str, object]:
     if status == 200:
         return {"applied": {"tick": 1, "outputs": []}}
+    if status == OVERLOADED:
+        return {"problem": {"status": 503, "code": "overloaded", "detail": "test"}}
     if status == 429:
         problem = {"status": status, "code": "not_admitted", "detail": "test"}
         return {"problem": problem | {"retry_after_ms": RETRY_AFTER_MS}}
@@ -462,3 +466,20 @@ def test_coroutines_cannot_queue_without_limit_for_an_overloaded_region(
     ):
         asyncio.run(submit_until_shed(client))
     assert errors.group_contains(zf.OverloadedError, match="was not sent")
+
+
+def test_gets_that_a_region_cannot_retain_delay_no_other_command() -> None:
+    get_count, other_key, refusals = 100, zf.generate_command_key(), threading.Semaphore(0)
+
+    def get_status(key: str) -> int:
+        refusals.release()
+        return 200 if UUID(key) == other_key else OVERLOADED
+
+    with (
+        start_mock_node(get_status) as url,
+        zf.Client(url, "token", retry_timeout_s=10 * TIMEOUT_S) as client,
+    ):
+        for _ in range(get_count):
+            client.submit_command(0, [zf.Get("name")])
+        assert all(refusals.acquire(timeout=TIMEOUT_S) for _ in range(2 * get_count))
+        assert client.submit_command(0, OPERATIONS, key=other_key).result(TIMEOUT_S).tick == 1

@@ -60,6 +60,10 @@ impl PendingCommand {
         self.command.region
     }
 
+    pub fn has_gets(&self) -> bool {
+        self.command.get_count > 0
+    }
+
     pub fn create_attempt(&self) -> Attempt {
         Attempt {
             command: self.command.clone(),

@@ -192,11 +192,9 @@ impl Region {
         if is_refused && self.sent_commands.is_empty() {
             self.silence_start = None;
         }
-        self.plan_retry(
-            now,
-            command,
-            problem.filter(|_| is_refused || is_overloaded),
-        )
+        // A region that cannot retain more read values still executes the other commands.
+        let is_congested = is_refused || (is_overloaded && !command.has_gets());
+        self.plan_retry(now, command, problem.filter(|_| is_congested))
     }
 
     fn record_result(&mut self, now: Instant, reply_duration: Duration, url: &NodeUrl) {

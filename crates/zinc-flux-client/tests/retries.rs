@@ -14,6 +14,8 @@ use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 const SWITCHING_PROTOCOLS: u16 = 101;
 const RETRY_AFTER_MS: u64 = 20;
+/// A responder's status for 503 with the code `overloaded`.
+const OVERLOADED: u16 = 599;
 
 /// Returns the status of a command, or `None` to leave it unanswered.
 type Responder = Arc<dyn Fn(&Command) -> Option<u16> + Send + Sync>;
@@ -21,6 +23,9 @@ type Responder = Arc<dyn Fn(&Command) -> Option<u16> + Send + Sync>;
 fn build_result(status: u16) -> Value {
     match status {
         200 => json!({"applied": {"tick": 1, "outputs": []}}),
+        OVERLOADED => {
+            json!({"problem": {"status": 503, "type": "", "title": "", "code": "overloaded", "detail": ""}})
+        }
         429 => {
             json!({"problem": {"status": status, "type": "", "title": "", "code": "not_admitted", "detail": "", "retry_after_ms": RETRY_AFTER_MS}})
         }
@@ -389,4 +394,28 @@ async fn an_overloaded_region_sheds_commands_before_the_retry_timeout() {
     let client = Client::new(config).unwrap();
     let error = client.execute_operations(0, vec![]).await.unwrap_err();
     assert!(error.is_shed(), "{error}");
+}
+
+#[tokio::test]
+async fn gets_that_a_region_cannot_retain_delay_no_other_command() {
+    const GET_COUNT: usize = 100;
+    let (sender, mut refusals) = tokio::sync::mpsc::unbounded_channel();
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |command| {
+        let is_refused = command.count_gets() > 0 && sender.send(()).is_ok();
+        Some(if is_refused { OVERLOADED } else { 200 })
+    })
+    .await;
+    config.retry_timeout = Duration::MAX;
+    let (client, mut tasks) = (Client::new(config).unwrap(), JoinSet::new());
+    for _ in 0..GET_COUNT {
+        let client = client.clone();
+        let get = serde_json::from_value(json!({"type": "get", "key": "name"})).unwrap();
+        tasks.spawn(async move { client.execute_operations(0, vec![get]).await });
+    }
+    for _ in 0..2 * GET_COUNT {
+        refusals.recv().await.unwrap();
+    }
+    let command = client.execute_operations(0, vec![]);
+    let result = tokio::time::timeout(Duration::from_secs(60), command).await;
+    assert_eq!(result.unwrap().unwrap().tick, 1);
 }

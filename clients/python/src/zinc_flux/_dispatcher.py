@@ -305,7 +305,9 @@ class Dispatcher:
         del region.commands[command]
         if is_refused and not region.commands:
             region.silence_start = math.inf
-        self._schedule_retry(now, region, command, problem if is_refused or is_overloaded else None)
+        # A region that cannot retain more read values still executes the other commands.
+        is_congested = is_refused or (is_overloaded and not command.get_count)
+        self._schedule_retry(now, region, command, problem if is_congested else None)
         return None
 
     def _schedule_retry(

@@ -87,7 +87,7 @@ async fn check_duplicates_across_a_leader_kill(mut cluster: HttpCluster) {
 async fn forward_messages(
     reader: OwnedReadHalf,
     writer: &mut OwnedWriteHalf,
-    is_lost: impl Fn() -> bool,
+    is_lost: impl Fn(&[u8]) -> bool,
     ends_at_loss: bool,
 ) -> std::io::Result<()> {
     let (mut reader, mut head) = (BufReader::new(reader), String::new());
@@ -100,7 +100,7 @@ async fn forward_messages(
         let length = reader.read_u32_le().await?;
         let mut body = vec![0; length as usize];
         reader.read_exact(&mut body).await?;
-        if body.is_empty() || !is_lost() {
+        if body.is_empty() || !is_lost(&body) {
             (writer.write_all(&[&length.to_le_bytes()[..], &body].concat())).await?;
         } else if ends_at_loss {
             return Ok(());
@@ -108,7 +108,7 @@ async fn forward_messages(
     }
 }
 
-/// Starts a proxy that closes the connection in place of the first reply to a command.
+/// Starts a proxy that closes the connection in place of the first reply to an applied command.
 async fn start_lossy_proxy(node_address: SocketAddr) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -124,13 +124,10 @@ async fn start_lossy_proxy(node_address: SocketAddr) -> String {
                 async move { tokio::io::copy(&mut client_reader, &mut node_writer).await },
             );
             tokio::spawn(async move {
-                forward_messages(
-                    node_reader,
-                    &mut client_writer,
-                    || loss.set(()).is_ok(),
-                    true,
-                )
-                .await
+                let is_lost = |body: &[u8]| {
+                    binary::decode_reply(body).unwrap().applied.is_some() && loss.set(()).is_ok()
+                };
+                forward_messages(node_reader, &mut client_writer, is_lost, true).await
             });
         }
     });
@@ -265,7 +262,7 @@ async fn start_discarding_proxy(node_address: SocketAddr, loss: Arc<OnceLock<Str
                 async move { tokio::io::copy(&mut node_reader, &mut client_writer).await },
             );
             tokio::spawn(async move {
-                let is_lost = || *loss.get_or_init(|| url.clone()) == url;
+                let is_lost = |_: &[u8]| *loss.get_or_init(|| url.clone()) == url;
                 forward_messages(client_reader, &mut node_writer, is_lost, false).await
             });
         }
