@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply, binary};
-use zinc_flux_ledger::Command;
+use zinc_flux_cluster::RequestError;
+use zinc_flux_ledger::{Command, RegionId};
 
 use super::StreamEncoding;
 use super::batches::BatchBuilder;
@@ -22,6 +23,11 @@ use crate::http::buffer_quota::BufferReservation;
 use crate::http::endpoints::commands::{decode_command, execute_in_region};
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
+
+/// What a command counts against its token's buffers while it waits for the directory. With the
+/// default limits, one token then cannot fill the node's queue for that.
+const WAITING_COMMAND_BYTES: usize = 16 << 10;
+const DIRECTORY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) struct Input {
     pub output: SharedOutput,
@@ -161,6 +167,8 @@ impl Input {
         let (mut rest, mut operations) = (self.bytes.as_slice(), Vec::new());
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
+        // The previous command's region, if the view has it.
+        let mut listed_region = None;
         self.has_messages = false;
         loop {
             if window.is_full() {
@@ -207,37 +215,46 @@ impl Input {
                 command_count: 1,
                 ..Window::default()
             };
-            let result = self.decode_message(body, &mut operations, &mut size);
-            let output = self.output.clone();
-            match result {
-                Ok(DecodedMessage::Ready(late_region, _))
-                    if region.is_none() && !has_credit(late_region) =>
-                {
-                    continue;
-                }
-                Ok(DecodedMessage::Ready(region, command)) => batches.push_command(
-                    region,
-                    command,
-                    ReplyAddress {
-                        output,
-                        index,
-                        size,
-                    },
-                ),
-                Ok(DecodedMessage::UnknownQuantity(command)) => {
-                    size.byte_count = body.len();
-                    deferred_commands.push((
-                        command,
-                        ReplyAddress {
-                            output,
-                            index,
-                            size,
-                        },
-                    ))
-                }
+            let message = match self.decode_message(body, &mut operations, &mut size) {
+                Ok(message) => message,
                 Err(error) => {
                     replies.send_error(&self.output, vec![index], error);
                     continue;
+                }
+            };
+            let awaits_directory = match message {
+                DecodedMessage::Ready(late_region, _) => {
+                    if region.is_none() && !has_credit(late_region) {
+                        continue;
+                    }
+                    if listed_region != Some(late_region) {
+                        listed_region = Some(late_region)
+                            .filter(|&region| self.session.view.is_listed(RegionId(region)));
+                    }
+                    listed_region.is_none()
+                }
+                DecodedMessage::UnknownQuantity(_) => true,
+            };
+            let reservation = awaits_directory.then(|| self.reserve_waiting_command(body));
+            let Ok(_reservation) = reservation.transpose() else {
+                let region = message.get_region();
+                let create_refusal = || (create_directory_refusal(region), Vec::new());
+                let refusal = refusals.entry(Some(region)).or_insert_with(create_refusal);
+                refusal.1.push(index);
+                continue;
+            };
+            let address = ReplyAddress {
+                output: self.output.clone(),
+                index,
+                size,
+                _reservation,
+            };
+            match message {
+                DecodedMessage::Ready(region, command) => {
+                    batches.push_command(region, command, address)
+                }
+                DecodedMessage::UnknownQuantity(command) => {
+                    deferred_commands.push((command, address))
                 }
             }
             window.add_window(size);
@@ -256,6 +273,12 @@ impl Input {
             replies.send_error(&self.output, indexes, error);
         }
         self.session.charge_requests(decoded_count);
+    }
+
+    /// No credit bounds the commands that name an unknown region or quantity, so the token's buffers do.
+    fn reserve_waiting_command(&self, body: &[u8]) -> ApiResult<Box<BufferReservation>> {
+        let share = self.session.get_request_share();
+        (share.reserve_spare_bytes(WAITING_COMMAND_BYTES + body.len())).map(Box::new)
     }
 
     /// Also counts the `get` operations of `body` in `size`. `operations` is a reusable buffer.
@@ -310,6 +333,22 @@ impl Input {
 enum DecodedMessage {
     Ready(u32, Command),
     UnknownQuantity(api::Command),
+}
+
+impl DecodedMessage {
+    fn get_region(&self) -> u32 {
+        match self {
+            Self::Ready(region, _) => *region,
+            Self::UnknownQuantity(command) => command.region,
+        }
+    }
+}
+
+fn create_directory_refusal(region: u32) -> ApiError {
+    ApiError::from(RequestError::NotAdmitted {
+        region: RegionId(region),
+        retry_after: DIRECTORY_RETRY_DELAY,
+    })
 }
 
 fn create_size_error(encoding: StreamEncoding) -> ApiError {

@@ -18,7 +18,6 @@ use crate::http::problem::{ApiError, ApiResult};
 
 const MAX_UNANSWERED: Window = Window {
     command_count: 1 << 16,
-    byte_count: 8 << 20,
     get_count: MAX_BATCH_GET_COUNT,
 };
 /// A larger buffer counts against its token's share of the node's memory, and is freed once it is empty.
@@ -28,27 +27,22 @@ pub(super) const MAX_UNTRACKED_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Window {
     pub command_count: usize,
-    /// Only commands that wait for the registry of quantities count, because credits bound the others.
-    pub byte_count: usize,
     pub get_count: usize,
 }
 
 impl Window {
     pub fn add_window(&mut self, other: Self) {
         self.command_count += other.command_count;
-        self.byte_count += other.byte_count;
         self.get_count += other.get_count;
     }
 
     fn subtract_window(&mut self, other: Self) {
         self.command_count -= other.command_count;
-        self.byte_count -= other.byte_count;
         self.get_count -= other.get_count;
     }
 
     pub fn is_full(&self) -> bool {
         self.command_count >= MAX_UNANSWERED.command_count
-            || self.byte_count >= MAX_UNANSWERED.byte_count
             || self.get_count >= MAX_UNANSWERED.get_count
     }
 }

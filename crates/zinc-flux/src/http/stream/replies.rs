@@ -9,6 +9,7 @@ use mio::Waker;
 use zinc_flux_api::{CommandResult, StreamReply};
 
 use super::output::{Output, SharedOutput, Window};
+use crate::http::buffer_quota::BufferReservation;
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::ServerState;
 
@@ -18,6 +19,8 @@ pub(super) struct ReplyAddress {
     /// The command's number on its stream.
     pub index: u64,
     pub size: Window,
+    /// The memory of a command that waits for the directory.
+    pub _reservation: Option<Box<BufferReservation>>,
 }
 
 pub(super) struct ReplyQueue {

@@ -225,6 +225,28 @@ async fn overloaded_region_refuses_commands_and_blocks_no_other_on_the_stream() 
 }
 
 #[tokio::test]
+async fn commands_that_wait_for_the_directory_are_bounded() {
+    const COMMAND_COUNT: usize = 200;
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.max_buffered_bytes = (1 << 20).try_into().unwrap();
+    });
+    for (region, quantity, expected_status) in [(1000, "ore", 404), (0, "unknown", 400)] {
+        let create_line =
+            |_| format_line(region, generate_command_key(), build_source(quantity, 1));
+        let lines = String::from_iter((0..COMMAND_COUNT).map(create_line));
+        let (mut writer, mut replies) =
+            open_stream(&cluster, &cluster.client_config.token, &lines).await;
+        let results = replies.read_results(COMMAND_COUNT).await;
+        let mut statuses = Vec::from_iter(results.iter().map(|result| result.0));
+        statuses.sort_unstable();
+        statuses.dedup();
+        assert_eq!(statuses, [expected_status, 429]);
+        writer.write_all(create_line(0).as_bytes()).await.unwrap();
+        assert_eq!(replies.read_results(1).await[0].0, expected_status);
+    }
+}
+
+#[tokio::test]
 async fn overlapping_commands_join_ticks_and_lone_ones_do_not() {
     let mut cluster = HttpCluster::start(1);
     let scheduler = ExchangeKernel::new(|_| ()).spawn_scheduler(&cluster.nodes[0], 1);
