@@ -10,6 +10,7 @@ no route. A frame that missed a 0.1 Hz tick waited 10 s for the next. The origin
 
 **Fix.** That of N23. All 40 seeds pass.
 
-**Test.** The simulator's `escrow_drains_while_packing_moves_slow_regions`. With N23's fix disabled, it fails for three of its eight seeds.
+**Test.** The simulator's `escrow_drains_while_packing_moves_slow_regions`. With N23's fix disabled, it failed for three of its eight seeds.
+Since packing has [a budget](place-once.md), all eight pass without that fix, so only N23's own test guards it.
 
 **Cost.** None beyond N23's.
