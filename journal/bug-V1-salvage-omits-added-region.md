@@ -1,12 +1,13 @@
-# V1: a salvage omits an added region from its risks
+# V1: a salvage omitted an added region from its risks
 
-Open. The cause is unknown.
+Fixed. `salvage::salvage_does_not_take_an_abandoned_attempt_for_the_whole_region` failed before the fix.
 
-`ZINC_FLUX_SEEDS=586..587 cargo test --workspace --test salvage` fails at af6eac6, as the only one of seeds 300 to 3299. The salvage reads three
-of seven nodes, and no replica of the directory. It takes a log of the added region 1000000 that ends at index 1, and names no risk for it, although
-an unread node has applied index 19. Seed 107867 of the `seeds` example at 04f94b5 lacks one entry of the added region 1000009.
+The simulator found it in 1 of 3,000 seeds. The salvage took a log of an added region that ended at index 1 and named no risk for it, although an
+unread node had applied index 19.
 
-Both salvages had adjustments, so they needed `--accept-data-loss`. Whether the omission can also occur without any other risk is unknown.
+Each attempt to add a region starts a new group, on other nodes if the first creator is silent. A replica of an abandoned attempt can be a quorum of
+its own group, so the rule "every quorum includes a replica that was read" held for the wrong group. A region whose read replicas are all still staged
+is now at risk while any node is unread.
 
-Unverified hypothesis: the read replica belongs to an abandoned attempt of the addition, or to a group that still had one voter. `find_risk` in
-cluster `control/salvage/plan.rs` then sees no missing quorum. A fix would count every region with such a log as at risk.
+The cost: a salvage during an addition, with an unread node, needs `--accept-data-loss` even if the read attempt is the last. Comparing the attempt's number
+with a complete directory would avoid that. The seed no longer replays on later commits, so the test reproduces the mechanism and not that run.

@@ -424,10 +424,10 @@ fn upgrades_version_1_and_refuses_a_later_version() {
         open_directory(directory.path(), create_config())
     };
     assert!(matches!(
-        open_version(4),
+        open_version(5),
         Err(OpenError::UnsupportedVersion {
-            expected: 3,
-            actual: 4
+            expected: 4,
+            actual: 5
         })
     ));
     let (_, _, recovered) = open_version(1).unwrap();

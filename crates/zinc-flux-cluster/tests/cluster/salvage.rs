@@ -563,3 +563,24 @@ fn removed_node_stays_removed() {
     let mut successor = TestCluster::restore_salvage(&world);
     assert_eq!(successor.get_core(1).get_removed_nodes(), [NodeId(3)]);
 }
+
+#[test]
+fn salvage_does_not_take_an_abandoned_attempt_for_the_whole_region() {
+    let mut cluster = TestCluster::with_world(6, 1, 20.0);
+    cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    let creator = cluster.wait_for(|cluster| {
+        (0..6).find(|&node| cluster.get_core(node).get_region_state(DUNGEON).is_some())
+    });
+    cluster.nodes[creator as usize].partition_index = 1;
+    cluster.wait_until(60, |cluster| cluster.commit_times.contains_key(&DUNGEON));
+
+    // The only replica that the salvage reads is the only voter of the first attempt.
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.partition_index = u32::from(index != creator as usize);
+    }
+    let risks = list_risks(cluster.salvage_world(false).unwrap_err());
+    assert_eq!(
+        risks.get(&GroupId(DUNGEON.0)),
+        Some(&RiskCause::StagedAttempt)
+    );
+}

@@ -417,7 +417,7 @@ impl<N: SalvageNetwork> Salvage<N> {
         // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             self.require_node()?;
-            let mut logs = choose_logs(&self.surveys)?;
+            let mut logs = choose_logs(&self.surveys, !self.unread_nodes.is_empty())?;
             let views =
                 (self.surveys.iter()).filter_map(|(&id, node)| Some((node.view_version?, id)));
             let view = views.max();

@@ -101,6 +101,8 @@ pub(super) struct ReplicaSurvey {
     pub quorums: Quorums,
     pub voters: Vec<(NodeId, ReplicaId)>,
     pub halted_peers: Vec<RegionId>,
+    /// Whether the region is being added, and this replica has not applied its activation.
+    pub is_staged: bool,
     /// Whether an earlier release has left a lossy recovery of the group unfinished.
     pub has_unfinished_recovery: bool,
 }

@@ -3,7 +3,7 @@
 //! Invariant: it answers from the node's own memory and disk, so it needs no quorum and no peer.
 
 use zinc_flux_ledger::salvage::RegionLog;
-use zinc_flux_ledger::{LazySnapshot, RegionId};
+use zinc_flux_ledger::{LazySnapshot, RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, RejoinStatus};
 
 use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
@@ -93,6 +93,8 @@ impl NodeCore {
                     Some(state) => has_unfinished_recovery(state, term),
                     None => self.control.directory.has_unfinished_recovery(term),
                 },
+                is_staged: state
+                    .is_some_and(|state| matches!(state.get_phase(), RegionPhase::Staged { .. })),
                 replica_id: status.replica,
                 last_log_id: status.last_log_id,
                 applied_index: status.applied_index,

@@ -38,6 +38,8 @@ pub enum RiskCause {
     HaltedLink(RegionId),
     /// An earlier release has restarted the group without a quorum, and has not finished that.
     UnfinishedRecovery,
+    /// The log is that of an attempt to add the region. A later attempt has other voters.
+    StagedAttempt,
 }
 
 impl fmt::Display for RiskCause {
@@ -54,6 +56,7 @@ impl fmt::Display for RiskCause {
             Self::DivergentLog(node) => format!("node {node} knows of commits that the most recent log lacks"),
             Self::HaltedLink(peer) => format!("its link with region {peer} is halted"),
             Self::UnfinishedRecovery => "an earlier release has not finished its lossy recovery".to_owned(),
+            Self::StagedAttempt => "it was being added, and a later attempt may have served on unread nodes".to_owned(),
         })
     }
 }
@@ -78,6 +81,7 @@ pub(super) type ChosenLogs = BTreeMap<GroupId, ChosenLog>;
 
 pub(super) fn choose_logs(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
+    has_unread_node: bool,
 ) -> Result<ChosenLogs, SalvageError> {
     let mut groups = BTreeMap::<GroupId, Vec<(NodeId, &ReplicaSurvey)>>::new();
     for (&node, survey) in surveys {
@@ -86,13 +90,14 @@ pub(super) fn choose_logs(
         }
     }
     let logs = groups.into_iter();
-    logs.map(|(group, replicas)| Ok((group, choose_log(group, &replicas)?)))
+    logs.map(|(group, replicas)| Ok((group, choose_log(group, &replicas, has_unread_node)?)))
         .collect()
 }
 
 fn choose_log(
     group: GroupId,
     replicas: &[(NodeId, &ReplicaSurvey)],
+    has_unread_node: bool,
 ) -> Result<ChosenLog, SalvageError> {
     let get_rank =
         |(_, replica): &&(_, &ReplicaSurvey)| (replica.last_log_id, replica.applied_index);
@@ -113,10 +118,12 @@ fn choose_log(
             term: best.last_log_id.term,
         });
     }
+    // Only the last attempt is activated, so one active replica shows that it was read.
+    let may_be_abandoned = has_unread_node && replicas.iter().all(|(_, other)| other.is_staged);
     Ok(ChosenLog {
         node,
         last_log_id: best.last_log_id,
-        risk: find_risk(best, replicas),
+        risk: find_risk(best, replicas).or(may_be_abandoned.then_some(RiskCause::StagedAttempt)),
         halted_peers: best.halted_peers.clone(),
     })
 }
