@@ -11,3 +11,7 @@ is now at risk while any node is unread.
 
 The cost: a salvage during an addition, with an unread node, needs `--accept-data-loss` even if the read attempt is the last. Comparing the attempt's number
 with a complete directory would avoid that. The seed no longer replays on later commits, so the test reproduces the mechanism and not that run.
+
+Seed 107867 at 04f94b5 had a second cause. The directory had removed the region, and the salvage undid that because the heir was damaged. Its risk was
+omitted, because only the directory's regions were listed. Every region of the result is now listed. With that change the seed passes at 04f94b5, and
+`revived_region_without_a_quorum_is_at_risk` covers it.

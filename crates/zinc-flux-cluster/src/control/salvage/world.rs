@@ -104,7 +104,7 @@ impl SalvagedWorld {
 pub(super) fn build_world(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
     chosen_logs: &ChosenLogs,
-    directory: DirectorySummary,
+    mut directory: DirectorySummary,
     logs: BTreeMap<RegionId, RegionLog>,
     mut report: SalvageReport,
 ) -> Result<SalvagedWorld, SalvageError> {
@@ -137,6 +137,8 @@ pub(super) fn build_world(
     (definition.name, definition.grid) = (world.name.clone(), world.grid);
     definition.host_parameters = world.host_parameters.clone();
 
+    // The cut may have undone the removal of a region, which the directory no longer lists.
+    directory.regions.extend(cut.states.keys());
     report.risks = list_risks(chosen_logs, &directory);
     // An outdated directory still lists the regions that an heir has received since.
     report.risks.retain(|risk| {

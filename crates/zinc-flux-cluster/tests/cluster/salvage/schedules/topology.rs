@@ -1,9 +1,14 @@
 //! The directory, or a region that is being removed, loses changes of the topology.
 
+use zinc_flux_cluster::control::{ControlRequest, TopologyChange};
+use zinc_flux_cluster::{GroupId, NodeId};
+use zinc_flux_ledger::salvage::AdjustmentCause;
+
 use super::Outcome::*;
 use super::Step::*;
 use super::driver::check_schedules;
 use super::{ADDED, HEIR, Schedule, Step};
+use crate::harness::TestCluster;
 use crate::player::{REGION_0, REGION_1};
 
 /// No region has a replica on the directory's nodes.
@@ -307,4 +312,34 @@ fn region_that_loses_its_seal_exists_once() {
             ..BASE
         },
     ]);
+}
+
+#[test]
+fn revived_region_without_a_quorum_is_at_risk() {
+    let mut cluster = TestCluster::with_world(6, 2, 20.0);
+    for (region, nodes) in [(REGION_0, [0, 1, 2]), (REGION_1, [3, 4, 5])] {
+        let nodes = nodes.map(NodeId).to_vec();
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    }
+    cluster.run_for(std::time::Duration::from_secs(5));
+    // Node 3 keeps its replica, and only node 4 tells the salvage of the removal.
+    cluster.nodes[3].partition_index = 1;
+    let (region, heir) = (REGION_1, REGION_0);
+    cluster.begin_change(TopologyChange::RemoveRegion { region, heir });
+    cluster.wait_until(10, |cluster| {
+        let view = cluster.get_core(4).get_cluster_view();
+        !view.regions.contains_key(&region)
+    });
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.partition_index = u32::from(![3, 4].contains(&index));
+        node.blocked_peers.extend([3, 4]);
+    }
+    let report = cluster.salvage_world(true).unwrap().report;
+    let mut causes = report.adjustments.iter().map(|adjustment| adjustment.cause);
+    assert!(
+        causes.any(|cause| cause == AdjustmentCause::RevivedRegion),
+        "{report:?}"
+    );
+    let mut groups = report.risks.iter().map(|risk| risk.group);
+    assert!(groups.any(|group| group == GroupId(region.0)), "{report:?}");
 }
