@@ -101,7 +101,8 @@ static ZfNode* test_start_and_creation(const char* data_dir) {
   CHECK_OK(zf_node_set_region_ready(node, 0, true));
   CHECK_OK(zf_node_reload_certificates(node));
   uint32_t pending_count = 0;
-  CHECK_FAILURE(zf_node_set_checkpoint_mode(node, "ore", 2, &pending_count), INVALID_ARGUMENT, "mode 2");
+  CHECK_FAILURE(zf_node_set_checkpoint_mode(node, "ore", 2, &pending_count), INVALID_ARGUMENT,
+                "mode 2");
   CHECK_FAILURE(zf_node_set_checkpoint_mode(node, "tin", 0, &pending_count), REFUSED, "tin");
   CHECK_OK(zf_node_set_checkpoint_mode(node, "ore", ZF_CHECKPOINT_MODE_COVERED, &pending_count));
   CHECK(pending_count == 2);
@@ -170,10 +171,14 @@ static void test_interior_writes(const ZfNode* node) {
   CHECK(has_cells(tick, (uint64_t[]){34, 300, 295, 400}));
   CHECK_OK(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, (uint64_t[]){4}, 1));
   const uint64_t amounts[] = {1, UINT64_MAX};
-  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "sunlight", 0, amounts, 2), REFUSED, "cell 1");
-  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, amounts, 2), REFUSED, "cell 1");
-  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "", 0, amounts, 1), INVALID_ARGUMENT, "reason");
-  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, NULL, 1), INVALID_ARGUMENT, "NULL");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "sunlight", 0, amounts, 2), REFUSED,
+                "cell 1");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, amounts, 2), REFUSED,
+                "cell 1");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sources(tick, kOre, "", 0, amounts, 1), INVALID_ARGUMENT,
+                "reason");
+  CHECK_FAILURE(zf_tick_apply_rewindable_sinks(tick, kOre, "radiation", 0, NULL, 1),
+                INVALID_ARGUMENT, "NULL");
   CHECK(has_cells(tick, (uint64_t[]){30, 300, 295, 400}));
   commit_tick(node, tick);
 }
