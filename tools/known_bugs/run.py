@@ -36,7 +36,9 @@ def find_scripts() -> dict[Path, str]:
         if match := re.match(r"([a-z]\d+)_", path.name):
             bug_id = bug_ids[path] = match[1].upper()
             if not re.search(rf"\b{bug_id}\b", known_issues):
-                sys.exit(f"docs/known-issues.md does not list {bug_id}, the bug of {path}")
+                sys.exit(
+                    f"docs/known-issues.md does not list {bug_id}, the bug of {path}"
+                )
     return bug_ids
 
 
