@@ -29,6 +29,13 @@ pub enum PacketError {
 pub enum FatalError {
     #[error("node {reporter} has accepted a newer process with this node's ID")]
     IdentitySuperseded { reporter: NodeId },
+    #[error(
+        "the world has been upgraded to format version {active_version}, but this release supports versions up to {supported_version}; start the release to which the world was upgraded"
+    )]
+    UnsupportedFormat {
+        active_version: u8,
+        supported_version: u8,
+    },
     #[error("the snapshot of region {region} at index {index} cannot be decoded: {source}")]
     InvalidSnapshot {
         region: RegionId,

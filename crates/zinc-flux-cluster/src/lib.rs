@@ -14,6 +14,7 @@ pub mod control;
 mod delay_meter;
 mod error;
 mod event;
+mod format_gate;
 mod histogram;
 mod legacy;
 mod local_regions;

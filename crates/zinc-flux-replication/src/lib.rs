@@ -13,6 +13,7 @@ mod context;
 mod detector;
 mod disk;
 mod event;
+mod format_versions;
 mod frame_phase;
 mod ids;
 mod lazy;
@@ -29,6 +30,7 @@ mod sync_meter;
 
 pub use config::{DemotionDelays, ReplicationConfig};
 pub use event::{GroupEvent, SnapshotRequest};
+pub use format_versions::FormatVersions;
 pub use ids::{GroupId, LogId, NodeId, ReplicaId};
 pub use message::{MessageError, encode_value};
 pub use outbox::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Outbox, REPLICATION_CHANNEL, split_packet};

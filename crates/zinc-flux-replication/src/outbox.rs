@@ -1,7 +1,8 @@
 //! Packs all messages for one peer into one packet, so that a burst costs one write.
 //!
 //! A packet is a sequence of `[channel: u8][length: u32, little-endian][payload]`. The last payload is
-//! the CRC-32 of the bytes before its message. Concatenated packets form a valid packet.
+//! the sender's [`FormatVersions`] and the CRC-32 of all preceding bytes. Later releases must keep this
+//! framing, which lets earlier ones recognize them. Concatenated packets form a valid packet.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,7 +11,7 @@ use bytes::Buf;
 use rustc_hash::FxHashMap;
 use zinc_flux_prefetch::prefetch_spare_capacity;
 
-use crate::{MessageError, NodeId};
+use crate::{FormatVersions, MessageError, NodeId};
 
 /// The channel whose payloads belong to [`Replication::handle_message`](crate::Replication::handle_message).
 pub const REPLICATION_CHANNEL: u8 = 0;
@@ -27,10 +28,13 @@ const MAX_SPARE_BUFFER_COUNT: usize = 2;
 const MAX_SPARE_BUFFER_BYTES: usize = FULL_PACKET_BYTES;
 const HEADER_BYTES: usize = 5;
 const CHECKSUM_CHANNEL: u8 = u8::MAX;
+const CHECKSUM_BYTES: usize = 4;
 
 /// Outbound packets, in the order of their first message.
 #[derive(Debug, Default)]
 pub struct Outbox {
+    /// The versions that each packet states.
+    pub(crate) versions: FormatVersions,
     packets: VecDeque<(NodeId, Vec<u8>)>,
     /// For each peer, the number of its open packet, counted from the first packet ever pushed.
     open_packets: FxHashMap<NodeId, usize>,
@@ -60,6 +64,13 @@ impl Outbox {
         }
     }
 
+    /// Makes a packet for `peer` due, which states this node's versions even if it has no message.
+    pub fn push_versions(&mut self, peer: NodeId) {
+        if !self.open_packets.contains_key(&peer) {
+            self.packets.push_back((peer, Vec::new()));
+        }
+    }
+
     /// Offers the memory of a sent packet, so that a later one need not grow a new buffer.
     pub fn reuse_buffer(&mut self, mut buffer: Vec<u8>) {
         if buffer.capacity() > MAX_SPARE_BUFFER_BYTES {
@@ -80,30 +91,37 @@ impl Outbox {
             self.open_packets.remove(&peer);
         }
         self.popped_count += 1;
+        let FormatVersions { active, supported } = self.versions;
+        packet.extend_from_slice(&[CHECKSUM_CHANNEL, 6, 0, 0, 0, active, supported]);
         let checksum = crc32fast::hash(&packet);
-        packet.extend_from_slice(&[CHECKSUM_CHANNEL, 4, 0, 0, 0]);
         packet.extend_from_slice(&checksum.to_le_bytes());
         Some((peer, packet))
     }
 
     /// Checks that `packet` is as an outbox built it. TLS does not cover either node's memory, and a
-    /// follower that logs a damaged entry cannot apply it.
-    pub fn verify_packet(packet: &[u8]) -> Result<(), MessageError> {
-        let (mut verified_bytes, mut offset) = (0, 0);
+    /// follower that logs a damaged entry cannot apply it. Returns the sender's versions.
+    pub fn verify_packet(packet: &[u8]) -> Result<FormatVersions, MessageError> {
+        let (mut verified_bytes, mut offset, mut versions) = (0, 0, FormatVersions::default());
         for message in split_messages(packet) {
             let (channel, payload) = message?;
             let end_offset = offset + HEADER_BYTES + payload.len();
             if channel == CHECKSUM_CHANNEL {
-                if payload != crc32fast::hash(&packet[verified_bytes..offset]).to_le_bytes() {
+                let Some((&[active, supported], checksum)) = payload.split_first_chunk() else {
+                    break;
+                };
+                let covered_bytes = &packet[verified_bytes..end_offset - CHECKSUM_BYTES];
+                if checksum != crc32fast::hash(covered_bytes).to_le_bytes() {
                     break;
                 }
+                versions.active = versions.active.max(active);
+                versions.supported = versions.supported.max(supported);
                 verified_bytes = end_offset;
             }
             offset = end_offset;
         }
         let packet_bytes = packet.len();
         (verified_bytes == packet_bytes && packet_bytes > 0)
-            .then_some(())
+            .then_some(versions)
             .ok_or(MessageError::ChecksumMismatch { packet_bytes })
     }
 }

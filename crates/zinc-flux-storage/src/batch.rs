@@ -109,6 +109,8 @@ fn compute_checksum(batch: &[u8], seed: u32) -> u32 {
 #[derive(Debug)]
 pub struct WriteBatch {
     pub(crate) number: u64,
+    /// The format that the identity file must state before the batch is written.
+    pub(crate) format_version: u8,
     pub(crate) header: BatchHeader,
     pub(crate) buffer: AlignedBuffer,
     /// The size that the live log is expected to reach before compaction shortens it.

@@ -7,6 +7,8 @@ pub struct StorageConfig {
     pub world_id: u128,
     /// The node that the directory must belong to.
     pub node_id: u32,
+    /// The latest format that the node supports. A directory of a later one is refused unchanged.
+    pub max_format_version: u8,
     /// Fail on corruption instead of truncating, and sync the log's end position after each batch, so
     /// that the loss of the last batches counts as corruption. Required when no other replica exists.
     pub refuse_corruption: bool,
@@ -29,6 +31,7 @@ impl StorageConfig {
         Self {
             world_id,
             node_id,
+            max_format_version: crate::MAX_FORMAT_VERSION,
             refuse_corruption: false,
             wal_max_bytes: 16 << 20,
             snapshot_size_multiple: 6,

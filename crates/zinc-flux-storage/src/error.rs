@@ -112,7 +112,7 @@ pub enum OpenError {
     ForeignNode { expected: u32, actual: u32 },
     /// A later release wrote the directory.
     #[error(
-        "the data directory has format version {actual}, but this release reads versions up to {expected}"
+        "the data directory has format version {actual}, but this release reads versions up to {expected}; start the release to which the world was upgraded"
     )]
     UnsupportedVersion { expected: u32, actual: u32 },
     /// The log is corrupt and `refuse_corruption` is set. No file was changed.

@@ -8,8 +8,11 @@ use crate::error::{DATA_DIRECTORY, IoContext, read_stored_file};
 use crate::file_system::{AlignedBuffer, measure_sector_bytes};
 use crate::{FileSystem, IoError, OpenError, StorageConfig};
 
-/// Version of the on-disk format. Opening a directory of an earlier version upgrades it.
-pub const FORMAT_VERSION: u32 = 4;
+/// The format of a data directory until a later one is activated. Opening a directory of an earlier
+/// version upgrades it.
+pub const FORMAT_VERSION: u8 = 4;
+/// The latest format that this release reads, and writes once it is activated.
+pub const MAX_FORMAT_VERSION: u8 = FORMAT_VERSION;
 
 pub(crate) const IDENTITY_FILE: &str = "zinc-flux.identity";
 pub(crate) const TEMPORARY_IDENTITY_FILE: &str = "zinc-flux.identity.tmp";
@@ -17,9 +20,9 @@ const MAGIC: &[u8; 8] = b"ZINCFLUX";
 /// Magic, version, world ID and node ID. Their CRC-32 follows.
 const IDENTITY_BYTES: usize = 32;
 
-fn encode_identity(config: &StorageConfig, version: u32) -> Vec<u8> {
+fn encode_identity(config: &StorageConfig, version: u8) -> Vec<u8> {
     let mut contents = MAGIC.to_vec();
-    contents.put_u32_le(version);
+    contents.put_u32_le(version.into());
     contents.put_u128_le(config.world_id);
     contents.put_u32_le(config.node_id);
     contents
@@ -34,8 +37,9 @@ pub(crate) fn compute_checksum_seed(config: &StorageConfig) -> u32 {
 pub(crate) fn write_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
+    format_version: u8,
 ) -> Result<(), IoError> {
-    let mut contents = encode_identity(config, FORMAT_VERSION);
+    let mut contents = encode_identity(config, format_version);
     contents.put_u32_le(crc32fast::hash(&contents));
     let name = TEMPORARY_IDENTITY_FILE;
     let mut file = file_system.open_file(name).with_operation("create", name)?;
@@ -59,7 +63,7 @@ pub(crate) fn write_identity(
 pub fn verify_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
-) -> Result<Option<u32>, OpenError> {
+) -> Result<Option<u8>, OpenError> {
     let contents = read_stored_file(file_system, IDENTITY_FILE)?.unwrap_or_default();
     let Some((identity, mut trailer)) = contents.split_at_checked(IDENTITY_BYTES) else {
         return Ok(None);
@@ -73,9 +77,9 @@ pub fn verify_identity(
         fields.get_u128_le(),
         fields.get_u32_le(),
     );
-    if !(1..=FORMAT_VERSION).contains(&version) {
+    if !(1..=config.max_format_version.into()).contains(&version) {
         Err(OpenError::UnsupportedVersion {
-            expected: FORMAT_VERSION,
+            expected: config.max_format_version.into(),
             actual: version,
         })
     } else if world_id != config.world_id {
@@ -89,6 +93,6 @@ pub fn verify_identity(
             actual: node_id,
         })
     } else {
-        Ok(Some(version))
+        Ok(Some(version as u8))
     }
 }

@@ -62,23 +62,31 @@ pub fn open(
         recovered.corruption.get_or_insert(Corruption::Identity);
     }
 
+    let active_version = format_version.unwrap_or_default().max(FORMAT_VERSION);
     let Some(corruption) = &recovered.corruption else {
         // From here on, earlier releases refuse the directory instead of misreading new records.
-        if format_version != Some(FORMAT_VERSION) {
-            identity::write_identity(&*file_system, &config)?;
+        if format_version != Some(active_version) {
+            identity::write_identity(&*file_system, &config, active_version)?;
         }
         let layout = index.into_layout(result.unwrap_or_default(), end_slots.unwrap_or_default());
-        let writer = WalWriter::new(file_system, config.clone(), layout, directory_lock)?;
+        let writer = WalWriter::new(
+            file_system,
+            config.clone(),
+            active_version,
+            layout,
+            directory_lock,
+        )?;
         return Ok((Wal::new(config, live, &writer), writer, recovered));
     };
     if config.refuse_corruption {
         return Err(OpenError::Corrupt(corruption.clone()));
     }
     quarantine_segments(&*file_system, &names)?;
-    identity::write_identity(&*file_system, &config)?;
+    identity::write_identity(&*file_system, &config, active_version)?;
     let mut writer = WalWriter::new(
         file_system,
         config.clone(),
+        active_version,
         SegmentLayout::default(),
         directory_lock,
     )?;
@@ -96,7 +104,7 @@ fn check_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
     names: &[String],
-) -> Result<Option<u32>, OpenError> {
+) -> Result<Option<u8>, OpenError> {
     if names.iter().any(|name| name == IDENTITY_FILE) {
         return identity::verify_identity(file_system, config);
     }
@@ -111,7 +119,7 @@ fn check_identity(
             file_name: name.clone(),
         });
     }
-    identity::write_identity(file_system, config)?;
+    identity::write_identity(file_system, config, FORMAT_VERSION)?;
     Ok(Some(FORMAT_VERSION))
 }
 

@@ -80,6 +80,8 @@ pub struct WalStatistics {
 /// Collects writes into batches. Calls take effect in order, and each batch is atomic.
 pub struct Wal {
     config: StorageConfig,
+    format_version: u8,
+    durable_format_version: u8,
     sector_bytes: usize,
     live: LiveRecords,
     buffer: AlignedBuffer,
@@ -106,6 +108,8 @@ impl Wal {
     pub(crate) fn new(config: StorageConfig, live: LiveRecords, writer: &WalWriter) -> Self {
         Self {
             config,
+            format_version: writer.format_version,
+            durable_format_version: writer.format_version,
             sector_bytes: writer.get_sector_bytes(),
             live,
             buffer: reset_buffer(AlignedBuffer::default()),
@@ -124,6 +128,34 @@ impl Wal {
             pending_checkpoints: VecDeque::new(),
             statistics: WalStatistics::default(),
         }
+    }
+
+    /// Returns the format of the open batch.
+    pub fn get_format_version(&self) -> u8 {
+        self.format_version
+    }
+
+    /// Returns the format that the data directory states. Releases without it refuse the directory.
+    pub fn get_durable_format_version(&self) -> u8 {
+        self.durable_format_version
+    }
+
+    /// Returns the latest format that the node supports.
+    pub fn get_max_format_version(&self) -> u8 {
+        self.config.max_format_version
+    }
+
+    /// Makes the data directory state at least `version` before the open batch is written.
+    ///
+    /// # Panics
+    /// If `version` exceeds [`get_max_format_version`](Self::get_max_format_version).
+    pub fn raise_format_version(&mut self, version: u8) {
+        let max_version = self.config.max_format_version;
+        assert!(
+            version <= max_version,
+            "version {version} exceeds {max_version}"
+        );
+        self.format_version = self.format_version.max(version);
     }
 
     /// Appends an entry, discarding the group's entries at `index` and above.
@@ -319,6 +351,7 @@ impl Wal {
         let buffer = std::mem::replace(&mut self.buffer, next_buffer);
         Some(WriteBatch {
             number,
+            format_version: self.format_version,
             header,
             buffer,
             peak_live_bytes: self.peak_live_bytes,
@@ -333,6 +366,7 @@ impl Wal {
     /// If [`WalWriter::write_batch`] did not succeed for it.
     pub fn handle_batch_synced(&mut self, batch: WriteBatch) {
         assert!(batch.is_durable, "batch {} was not written", batch.number);
+        self.durable_format_version = batch.format_version;
         self.statistics.sync_count += 1;
         self.statistics.written_bytes += batch.get_byte_count() as u64;
         self.statistics.preallocated_bytes += batch.preallocated_bytes;

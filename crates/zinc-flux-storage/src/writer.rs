@@ -13,7 +13,7 @@ use crate::batch::LogEnd;
 use crate::end_file::{EndFile, EndSlots};
 use crate::error::{DATA_DIRECTORY, IoContext, is_out_of_descriptors};
 use crate::file_system::{AlignedBuffer, get_zeros, measure_sector_bytes};
-use crate::identity::compute_checksum_seed;
+use crate::identity::{compute_checksum_seed, write_identity};
 use crate::{FileSystem, IoError, StorageConfig, WritableFile, WriteBatch, WriteError};
 
 /// Size of one zero-filling write, small enough not to delay commits on the same device.
@@ -70,6 +70,8 @@ type TaskResult = Result<Option<(Segment, u64)>, IoError>;
 pub struct WalWriter {
     file_system: Arc<dyn FileSystem>,
     config: StorageConfig,
+    /// The version in the identity file.
+    pub(crate) format_version: u8,
     checksum_seed: u32,
     sector_bytes: usize,
     layout: SegmentLayout,
@@ -91,6 +93,7 @@ impl WalWriter {
     pub(crate) fn new(
         file_system: Arc<dyn FileSystem>,
         config: StorageConfig,
+        format_version: u8,
         mut layout: SegmentLayout,
         directory_lock: Box<dyn Send>,
     ) -> Result<Self, IoError> {
@@ -145,6 +148,7 @@ impl WalWriter {
             sector_bytes,
             file_system,
             config,
+            format_version,
             layout,
             file,
             file_name,
@@ -179,6 +183,10 @@ impl WalWriter {
             "batch {} is out of order",
             batch.number
         );
+        if batch.format_version > self.format_version {
+            write_identity(&*self.file_system, &self.config, batch.format_version)?;
+            self.format_version = batch.format_version;
+        }
         batch.preallocated_bytes = self.poll_background_task()?;
         let byte_count = batch.get_byte_count() as u64;
         if self.layout.write_offset + byte_count > self.get_current_segment().capacity_bytes {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_replication::{
-    NodeId, Outbox, RecoveryError, Replication, ReplicationConfig, split_packet,
+    FormatVersions, NodeId, Outbox, RecoveryError, Replication, ReplicationConfig, split_packet,
 };
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
@@ -107,8 +107,8 @@ impl NodeCore {
         from: NodeId,
         packet: Bytes,
     ) -> Result<(), PacketError> {
-        Outbox::verify_packet(&packet)?;
-        if self.is_removed(from) {
+        let versions = Outbox::verify_packet(&packet)?;
+        if self.is_removed(from) || !self.admit_packet(from, versions) {
             return Ok(());
         }
         let context = &mut self.context;
@@ -152,6 +152,14 @@ impl NodeCore {
             }
         }
         Ok(())
+    }
+
+    fn admit_packet(&mut self, from: NodeId, versions: FormatVersions) -> bool {
+        let result = self.context.admit_packet(from, versions);
+        result.unwrap_or_else(|error| {
+            self.fatal_error.get_or_insert(error);
+            false
+        })
     }
 
     /// Takes a message that may have reached this node through relays.

@@ -142,6 +142,7 @@ impl Leadership {
         }
         let mut leader = (self.leader.take()).ok_or(TickError::AlreadyOpen { region })?;
         context.slices.begin_tick(context.now.monotonic);
+        leader.raise_format_version(context.get_format_version());
         (leader.get_frequent_checkpoints()).clone_into(&mut self.schedule.frequent_checkpoints);
         // A host that ticks back to back must not starve the queued commands.
         let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
@@ -304,6 +305,7 @@ impl Leadership {
         while !self.handover.is_active()
             && let Some(leader) = &mut self.leader
         {
+            leader.raise_format_version(context.get_format_version());
             let tick_time = self.schedule.next_tick_time;
             let expects_tick = tick_time
                 .is_some_and(|time| context.now.monotonic.saturating_sub(time) < MAX_TICK_LATENESS);

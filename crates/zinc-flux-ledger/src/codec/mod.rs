@@ -22,7 +22,9 @@ pub enum DecodeError {
     Truncated,
     #[error("{field} {value} is invalid")]
     InvalidValue { field: &'static str, value: u64 },
-    #[error("format version {version} is not supported; this release writes {FORMAT_VERSION}")]
+    #[error(
+        "format version {version} is not supported; this release reads versions up to {MAX_FORMAT_VERSION}, so use a later one"
+    )]
     UnsupportedVersion { version: u8 },
     #[error("malformed structure: {0}")]
     Structure(#[from] postcard::Error),
@@ -30,8 +32,10 @@ pub enum DecodeError {
     UnbalancedCells { region: crate::RegionId },
 }
 
-/// The first byte of every record, frame and snapshot.
+/// The first byte of every record, frame and snapshot, until the world activates a later format.
 pub const FORMAT_VERSION: u8 = 4;
+/// The latest format that this release reads, and writes once it is activated.
+pub(crate) const MAX_FORMAT_VERSION: u8 = FORMAT_VERSION;
 
 /// Returns an error that names `field` and `value` unless `is_valid`.
 #[inline]
@@ -57,12 +61,14 @@ pub(crate) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// Reads `bytes` of the current format.
+    /// Reads `bytes` of [`FORMAT_VERSION`].
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self {
-            bytes,
-            version: FORMAT_VERSION,
-        }
+        Self::with_version(bytes, FORMAT_VERSION)
+    }
+
+    /// Reads `bytes` of the format `version`.
+    pub fn with_version(bytes: &'a [u8], version: u8) -> Self {
+        Self { bytes, version }
     }
 
     /// Starts after the leading version of a stored record or snapshot, which may be an earlier one.
@@ -70,7 +76,7 @@ impl<'a> Reader<'a> {
     pub fn open_versioned(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = Self::new(bytes);
         match reader.read_byte()? {
-            version @ 1..=FORMAT_VERSION => Ok(Self { version, ..reader }),
+            version @ 1..=MAX_FORMAT_VERSION => Ok(Self { version, ..reader }),
             version => Err(DecodeError::UnsupportedVersion { version }),
         }
     }

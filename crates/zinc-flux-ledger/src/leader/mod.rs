@@ -9,6 +9,7 @@ mod administration;
 mod checkpoint;
 mod commands;
 mod escrow;
+mod format_version;
 mod inbound;
 mod key_clock;
 mod messages;
@@ -112,7 +113,10 @@ impl RegionLeader {
         logged.cuts = Default::default();
         logged.keys.convert_format_1();
         logged.fields = Default::default();
-        let (mut record, cell_count) = (OpenRecord::new(), state.cell_count as usize);
+        let (mut record, cell_count) = (
+            OpenRecord::new(state.format_version),
+            state.cell_count as usize,
+        );
         for (quantity, sign, units) in state.fields.list_pool_cancellations() {
             write_pool_cancellation(quantity, &mut record);
             let quantity = QuantityId(quantity as u16);

@@ -27,9 +27,9 @@ pub(crate) struct OpenRecord {
 }
 
 impl OpenRecord {
-    pub fn new() -> Self {
+    pub fn new(format_version: u8) -> Self {
         Self {
-            bytes: vec![FORMAT_VERSION],
+            bytes: vec![format_version],
             exempt_byte_count: 0,
             refused_carry_bytes: 0,
             is_deferrable: true,
@@ -80,7 +80,8 @@ impl OpenRecord {
         self.refused_carry_bytes = 0;
         if self.bytes.len() > MAX_COPIED_RECORD_BYTES {
             self.bytes.shrink_to_fit();
-            return std::mem::replace(&mut self.bytes, vec![FORMAT_VERSION]).into();
+            let next_bytes = vec![self.bytes[0]];
+            return std::mem::replace(&mut self.bytes, next_bytes).into();
         }
         let record = self.sealed_records.copy_record(&self.bytes);
         self.bytes.truncate(size_of_val(&FORMAT_VERSION));

@@ -165,6 +165,7 @@ impl RegionState {
         let mut summary = AppliedRecord::default();
         let reader = Reader::open_versioned(record)?;
         let version = reader.get_version();
+        self.format_version = self.format_version.max(version);
         if version > 1 {
             self.keys.convert_format_1();
         }
@@ -188,8 +189,8 @@ impl RegionState {
 
     /// Applies entries that the leader has just encoded to its speculative state.
     pub(crate) fn apply_own_entries(&mut self, entries: &[u8]) {
-        if let Err(error) = apply_entries(self, Reader::new(entries), &mut AppliedRecord::default())
-        {
+        let reader = Reader::with_version(entries, self.format_version);
+        if let Err(error) = apply_entries(self, reader, &mut AppliedRecord::default()) {
             panic!("region {} produced an invalid entry: {error}", self.id);
         }
     }

@@ -85,6 +85,9 @@ use crate::{
 /// Store and transmit it with [`encode_snapshot`](Self::encode_snapshot).
 #[derive(Clone, Debug)]
 pub struct RegionState {
+    /// The highest format of an applied record, at least [`FORMAT_VERSION`](crate::FORMAT_VERSION).
+    /// The region's snapshots have it.
+    pub(crate) format_version: u8,
     pub(crate) id: RegionId,
     pub(crate) cell_count: u32,
     pub(crate) host_parameters: Bytes,
@@ -126,6 +129,14 @@ impl PartialEq for RegionState {
 impl Eq for RegionState {}
 
 impl RegionState {
+    /// The latest format of records and snapshots that this release reads.
+    pub const MAX_FORMAT_VERSION: u8 = crate::codec::MAX_FORMAT_VERSION;
+
+    /// Returns the format of the region's snapshots. The first record of a later format raises it.
+    pub fn get_format_version(&self) -> u8 {
+        self.format_version
+    }
+
     /// Returns the region's ID.
     pub fn get_id(&self) -> RegionId {
         self.id

@@ -76,6 +76,7 @@ impl RegionState {
             state_version = state_version.max(entry.version);
         }
         let mut state = Self {
+            format_version: FORMAT_VERSION,
             id: definition.id,
             cell_count: definition.cell_count,
             host_parameters: definition.host_parameters.clone(),
@@ -185,7 +186,7 @@ impl RegionState {
 
     /// Encodes the part of a snapshot that precedes the keys and the feed.
     fn encode_head(&self) -> Vec<u8> {
-        let mut snapshot = vec![FORMAT_VERSION];
+        let mut snapshot = vec![self.format_version];
         write_value(&self.id, &mut snapshot);
         write_value(&self.cell_count, &mut snapshot);
         write_value(&self.host_parameters, &mut snapshot);
@@ -241,6 +242,7 @@ impl RegionState {
         let mut reader = Reader::open_versioned(snapshot)?;
         // The initializers run in the order of the encoding.
         let mut state = Self {
+            format_version: reader.get_version().max(FORMAT_VERSION),
             id: reader.read_value()?,
             cell_count: reader.read_value()?,
             host_parameters: reader.read_value()?,
@@ -323,6 +325,7 @@ impl RegionState {
             command_count: _,
             feed: _,
             // These refer to no log, term or epoch.
+            format_version: _,
             id: _,
             cell_count: _,
             host_parameters: _,

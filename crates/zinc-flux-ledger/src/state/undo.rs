@@ -145,7 +145,7 @@ impl RegionState {
 
     /// Reverts the transfers and the additions to pools among `entries`, which the leader has applied.
     pub(crate) fn revert_entries(&mut self, entries: &[u8], fields: &mut FieldStore) {
-        let mut reader = Reader::new(entries);
+        let mut reader = Reader::with_version(entries, self.format_version);
         while !reader.is_empty() {
             match Entry::read(&mut reader, self).expect("the leader encoded these entries") {
                 Entry::Transfers {

@@ -4,6 +4,7 @@
 //! peer's liveness and the slow idle check visit every group.
 
 mod dispatch;
+mod format;
 mod operations;
 mod periodic;
 mod schedule;
@@ -118,7 +119,11 @@ impl Replication {
         let history = recovered.node_values.get(&INCARNATION_HISTORY_KEY);
         let history = history.map(|data| postcard::from_bytes(data)).transpose()?;
         let mut random = fastrand::Rng::with_seed(config.seed);
-        let context = Context {
+        let versions = crate::FormatVersions {
+            active: wal.get_format_version(),
+            supported: wal.get_max_format_version(),
+        };
+        let mut context = Context {
             now,
             peers: Peers::new(config.node_id, history.unwrap_or_default(), random.fork()),
             random,
@@ -135,6 +140,7 @@ impl Replication {
             events: Default::default(),
             counters: Default::default(),
         };
+        context.peers.outbox.versions = versions;
         let mut replication = Self {
             frame_phase: FramePhase::new(context.config.sync_merge_delay),
             context,

@@ -671,7 +671,7 @@ impl DirectoryLeader {
             placements,
             topology: (restored_topology.as_ref())
                 .map(|topology| skip_discarded_versions(topology, context.now.unix).into()),
-            format_version: FORMAT_VERSION,
+            format_version: FORMAT_VERSION.into(),
         })
     }
 }
