@@ -159,6 +159,13 @@ def accept_offer_twice(history: History) -> None:
     history.events.append(find_acceptance(history) | {"key": "second"})
 
 
+def accept_other_terms(history: History) -> None:
+    key = find_acceptance(history)["key"]
+    for event in history.select_events("command"):
+        if event["key"] == key:
+            event["operations"][-1]["take"] = {}
+
+
 def lose_price(history: History) -> None:
     seller = find_acceptance(history)["operations"][-1]["from_account"]
     balances = find_event(history, "settled_account", account=seller)["body"]["balances"]
@@ -212,7 +219,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "account_lookup": [miss_account, return_stale_lookup],
     "account_creation": [create_account_twice, find_closed_account],
     "unique_accounts": [export_account_twice],
-    "trade_outcomes": [accept_offer_twice, lose_price, lose_traded_entry],
+    "trade_outcomes": [accept_offer_twice, accept_other_terms, lose_price, lose_traded_entry],
     "trade_atomicity": [show_half_of_trade],
     "closed_borders": [cross_closed_border],
     "inheritance": [lose_inherited_unit, inherit_cells_twice],

@@ -107,8 +107,16 @@ internal static class PackageTests
         OfferEntry entry = buyer.GetOfferEntry(0, 0);
         Assert.Equal(true, entry.Key.SequenceEqual("sword"u8) && entry.View.Value.SequenceEqual("iron"u8));
 
+        Acceptance acceptance = new()
+        {
+            Offer = 1,
+            Entries = new[] { new AcceptedEntry { Key = "sword", Value = "iron"u8.ToArray() } },
+            Take = SelectWater(4),
+        };
+        using Reply refusal = ExecuteCommand(lake.Node, [Operation.AcceptOffer(8, fromAccount: 7, acceptance with { Take = SelectWater(3) })]);
+        Assert.Equal(Outcome.OfferTermsMismatch, refusal.GetCommandResult(0).Outcome);
         using Reply trade = ExecuteCommand(lake.Node,
-            [Operation.AcceptOffer(8, fromAccount: 7, offer: 1), Operation.Transfer(7, 8, SelectWater(5)), Operation.CloseAccount(7)]);
+            [Operation.AcceptOffer(8, fromAccount: 7, acceptance), Operation.Transfer(7, 8, SelectWater(5)), Operation.CloseAccount(7)]);
         trade.CheckApplied(0);
         using Tick tick = lake.BeginTick(0);
         var balances = new ulong[1];

@@ -43,6 +43,9 @@ public readonly partial record struct Operation
     /// <summary>The parameters of a transfer or an offer.</summary>
     public Trade? Trade { get; init; }
 
+    /// <summary>The offer that an acceptance names.</summary>
+    public Acceptance? Acceptance { get; init; }
+
     /// <summary>Moves units between two cells or accounts of the region.</summary>
     public static Operation Move(Location from, Location to, ushort quantity, ulong amount) =>
         new() { Kind = OperationKind.Move, Location = from, Destination = to, Quantity = quantity, Amount = amount };
@@ -91,9 +94,9 @@ public readonly partial record struct Operation
     public static Operation Offer(ulong account, ulong offer, ulong toAccount, Assets give, Assets take, uint timeoutS = 600) =>
         CreateTrade(OperationKind.Offer, account, toAccount, new() { Offer = offer, Give = give, Take = take, TimeoutS = timeoutS });
 
-    /// <summary>Accepts an offer that the account has received.</summary>
-    public static Operation AcceptOffer(ulong account, ulong fromAccount, ulong offer) =>
-        CreateTrade(OperationKind.AcceptOffer, account, fromAccount, new() { Offer = offer });
+    /// <summary>Accepts an offer that the account has received, if it has exactly the terms of <paramref name="acceptance"/>.</summary>
+    public static Operation AcceptOffer(ulong account, ulong fromAccount, Acceptance acceptance) =>
+        CreateForAccount(OperationKind.AcceptOffer, account) with { Destination = Location.Account(fromAccount), Acceptance = acceptance };
 
     /// <summary>Requests the refund of an offer that the account has made.</summary>
     public static Operation CancelOffer(ulong account, ulong offer) =>
@@ -111,7 +114,12 @@ internal unsafe partial struct ZfOperation
     // Except in a put, the library reads `value` as a struct with pointers, so it never gets the host's bytes.
     partial void FinishConversion(in Operation input, ref Arena arena)
     {
-        if (input.Kind != OperationKind.Put)
+        if (input is { Kind: OperationKind.AcceptOffer, Acceptance: Acceptance acceptance })
+        {
+            value = (byte*)arena.ConvertArray<Acceptance, ZfAcceptance>([acceptance]);
+            value_length = (nuint)sizeof(ZfAcceptance);
+        }
+        else if (input.Kind != OperationKind.Put)
         {
             value = input.Trade is Trade trade ? (byte*)arena.ConvertArray<Trade, ZfTrade>([trade]) : null;
             value_length = value is null ? 0 : (nuint)sizeof(ZfTrade);

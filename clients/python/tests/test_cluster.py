@@ -103,8 +103,10 @@ def test_distant_accounts_trade_transfer_and_close(client: zf.Client) -> None:
     assert (received.take, received.give_entries["sword"].value) == ({"ore": 3}, b"\xff")
     assert [made.to_account for made in client.locate_account(1).made_offers] == [2]
 
+    with pytest.raises(zf.RefusedError, match="has other terms"):
+        client.execute_command(3, [zf.AcceptOffer(2, 1, offer=9, give={}, take={"ore": 3})])
     operations: list[zf.Operation] = [
-        zf.AcceptOffer(2, from_account=1, offer=9),
+        received.build_acceptance(2),
         zf.Transfer(2, 1, {"ore": 2}, [zf.Entry("sword")]),
         zf.CloseAccount(2),
     ]

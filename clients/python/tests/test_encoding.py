@@ -44,7 +44,7 @@ def test_every_operation_converts_to_its_json_form() -> None:
         zf.CloseAccount(16),
         zf.Transfer(17, 18, amounts, entries),
         zf.Offer(19, 20, 21, amounts, {"ore": 22}, entries[:1], entries[1:], 23),
-        zf.AcceptOffer(24, 25, 26),
+        zf.AcceptOffer(24, 25, 26, amounts, {}, {"map": zf.OfferedEntry(b"\0\1", 3)}, entries),
         zf.CancelOffer(27, 28),
     ]
     message, get_count = encode_command(7, KEY.int, operations)

@@ -1,12 +1,14 @@
 //! Commands and their results.
 
+use std::collections::BTreeMap;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
     AccountKey, Amount, Amounts, CommandKey, DEFAULT_OFFER_TIMEOUT_S, EntrySelector, NoticeKind,
-    OfferKey, Problem,
+    OfferKey, OfferedEntry, Problem,
 };
 
 /// A cell or an account of the region that executes the command.
@@ -129,11 +131,25 @@ pub enum Operation {
         #[serde(default = "get_default_timeout_s")]
         timeout_s: u32,
     },
-    /// Credits an offer that `account` has received, and sends its price to `from_account`.
+    /// Credits an offer that `account` has received, and sends its price to `from_account`. It names
+    /// the offer's complete terms, as a read of `account` lists them. Other terms refuse the command.
     AcceptOffer {
         account: AccountKey,
         from_account: AccountKey,
         offer: OfferKey,
+        /// Required. Only feed entries from before 0.4.0 lack it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Amounts, required = true)]
+        give: Option<Amounts>,
+        /// Required. Only feed entries from before 0.4.0 lack it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Amounts, required = true)]
+        take: Option<Amounts>,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
+        give_entries: BTreeMap<String, OfferedEntry>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        take_entries: Vec<EntrySelector>,
     },
     /// Requests the refund of an offer that `account` has made. An earlier acceptance wins.
     CancelOffer {

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    AccountKey, Amount, Amounts, CommandKey, EntrySelector, OfferKey, Operation, StateValue,
+    AccountKey, Amount, Amounts, CommandKey, EntrySelector, OfferKey, OfferedEntry, Operation,
+    StateValue,
 };
 
 /// One versioned value of application state.
@@ -55,6 +56,23 @@ pub struct Offer {
     pub take_entries: Vec<EntrySelector>,
     /// When the offer expires.
     pub expiry_unix_ms: u64,
+}
+
+impl Offer {
+    /// Returns the operation with which `account` accepts this offer on exactly these terms.
+    pub fn build_acceptance(&self, account: impl Into<AccountKey>) -> Operation {
+        let give_entries = (self.give_entries.clone().into_iter())
+            .map(|(key, StateEntry { version, value })| (key, OfferedEntry { version, value }));
+        Operation::AcceptOffer {
+            account: account.into(),
+            from_account: self.from_account,
+            offer: self.offer,
+            give: Some(self.give.clone()),
+            take: Some(self.take.clone()),
+            give_entries: give_entries.collect(),
+            take_entries: self.take_entries.clone(),
+        }
+    }
 }
 
 /// An offer that an account has made.

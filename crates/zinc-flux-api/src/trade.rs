@@ -7,6 +7,7 @@ use serde_with::rust::maps_duplicate_key_is_error;
 use utoipa::ToSchema;
 pub use zinc_flux_ledger::NoticeKind;
 
+use crate::StateValue;
 use crate::decimal::Amount;
 
 /// The `timeout_s` of an offer that states none.
@@ -29,6 +30,17 @@ impl<Name: Into<String>, const LENGTH: usize> From<[(Name, u64); LENGTH]> for Am
         }
         Self(totals)
     }
+}
+
+/// An entry that an acceptance expects to get.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OfferedEntry {
+    /// The version that the offer lists for the entry. 0, the default, matches any.
+    #[serde(default)]
+    pub version: u64,
+    /// The entry's value.
+    pub value: StateValue,
 }
 
 /// An entry of application state that changes its account.

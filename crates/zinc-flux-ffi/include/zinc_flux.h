@@ -60,7 +60,7 @@
 // Offers the trade from the account `location` to the account `destination`.
 #define ZF_OPERATION_OFFER 11
 
-// Accepts, for the account `location`, the trade's `offer` of the account `destination`.
+// Accepts, for the account `location`, an offer of the account `destination`. `value` is a `ZfAcceptance`.
 #define ZF_OPERATION_ACCEPT_OFFER 12
 
 // Requests the refund of the trade's `offer` of the account `location`.
@@ -221,6 +221,7 @@ enum ZfOutcome
   ZF_OUTCOME_OFFER_EXISTS = 17,
   ZF_OUTCOME_ACCOUNT_NOT_EMPTY = 18,
   ZF_OUTCOME_BORDER_CLOSED = 19,
+  ZF_OUTCOME_OFFER_TERMS_MISMATCH = 20,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -572,6 +573,33 @@ typedef struct ZfTrade {
   // The time after which an offer expires.
   uint32_t timeout_s;
 } ZfTrade;
+
+// An entry that an acceptance expects to get.
+typedef struct ZfAcceptedEntry {
+  // The entry's key.
+  const char *key;
+  // The entry's value.
+  const uint8_t *value;
+  // The number of bytes in `value`.
+  size_t value_length;
+} ZfAcceptedEntry;
+
+// The offer that an acceptance names, with its complete terms.
+// Pass its address as the operation's `value`, and its size as `value_length`.
+typedef struct ZfAcceptance {
+  // The ID of the offer among those of the offering account.
+  uint64_t offer;
+  // The units that the accepting account gets, indexed by quantity.
+  const uint64_t *amounts;
+  // The number of `amounts`.
+  size_t amount_count;
+  // The entries that it gets.
+  const struct ZfAcceptedEntry *entries;
+  // The number of `entries`.
+  size_t entry_count;
+  // The price that it pays.
+  struct ZfAssets take;
+} ZfAcceptance;
 
 #ifdef __cplusplus
 extern "C" {

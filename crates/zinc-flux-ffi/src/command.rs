@@ -15,7 +15,9 @@ use crate::node::{ZfNode, call_node};
 use crate::reply::ZfReply;
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
 use crate::tick::{ZfTick, get_node_marker, write_tick};
-use crate::trade::{ZfTrade, convert_assets, convert_terms};
+use crate::trade::{
+    ZfAcceptance, ZfTrade, borrow_value, convert_acceptance, convert_assets, convert_terms,
+};
 
 /// The region itself, as the owner of application state.
 pub const ZF_LOCATION_REGION: u32 = 0;
@@ -46,7 +48,7 @@ pub const ZF_OPERATION_CLOSE_ACCOUNT: u32 = 9;
 pub const ZF_OPERATION_TRANSFER: u32 = 10;
 /// Offers the trade from the account `location` to the account `destination`.
 pub const ZF_OPERATION_OFFER: u32 = 11;
-/// Accepts, for the account `location`, the trade's `offer` of the account `destination`.
+/// Accepts, for the account `location`, an offer of the account `destination`. `value` is a `ZfAcceptance`.
 pub const ZF_OPERATION_ACCEPT_OFFER: u32 = 12;
 /// Requests the refund of the trade's `offer` of the account `location`.
 pub const ZF_OPERATION_CANCEL_OFFER: u32 = 13;
@@ -149,16 +151,8 @@ unsafe fn convert_operation(operation: &ZfOperation) -> CallResult<Operation> {
     let copy_text = |parameter, text| unsafe { borrow_text(parameter, text) }.map(str::to_owned);
     // SAFETY: the crate's pointer contract.
     let copy_value = || unsafe { borrow_array("value", value, value_length) }.map(<[u8]>::to_vec);
-    let borrow_trade = || {
-        let trade = value.cast::<ZfTrade>();
-        if value_length != size_of::<ZfTrade>() || !trade.is_aligned() {
-            return Err(Failure::from_invalid(format!(
-                "value with value_length {value_length} is not a ZfTrade"
-            )));
-        }
-        // SAFETY: the crate's pointer contract.
-        require_pointer("trade", unsafe { trade.as_ref() })
-    };
+    // SAFETY: the crate's pointer contract.
+    let borrow_trade = || unsafe { borrow_value::<ZfTrade>("ZfTrade", value, value_length) };
     let get_counterparty = || operation.destination.to_named_account("destination");
     Ok(match operation.kind {
         ZF_OPERATION_MOVE => Operation::Move {
@@ -218,11 +212,18 @@ unsafe fn convert_operation(operation: &ZfOperation) -> CallResult<Operation> {
             // SAFETY: the crate's pointer contract.
             terms: unsafe { convert_terms(borrow_trade()?) }?.into(),
         },
-        ZF_OPERATION_ACCEPT_OFFER => Operation::AcceptOffer {
-            account: location.to_account()?,
-            from_account: get_counterparty()?,
-            offer: OfferId(borrow_trade()?.offer),
-        },
+        ZF_OPERATION_ACCEPT_OFFER => {
+            // SAFETY: the crate's pointer contract.
+            let acceptance: &ZfAcceptance =
+                unsafe { borrow_value("ZfAcceptance", value, value_length) }?;
+            Operation::AcceptOffer {
+                account: location.to_account()?,
+                from_account: get_counterparty()?,
+                offer: OfferId(acceptance.offer),
+                // SAFETY: the crate's pointer contract.
+                terms: unsafe { convert_acceptance(acceptance) }?.into(),
+            }
+        }
         ZF_OPERATION_CANCEL_OFFER => Operation::CancelOffer {
             account: location.to_account()?,
             offer: OfferId(borrow_trade()?.offer),

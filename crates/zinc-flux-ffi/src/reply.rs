@@ -54,6 +54,7 @@ pub enum ZfOutcome {
     OfferExists = 17,
     AccountNotEmpty = 18,
     BorderClosed = 19,
+    OfferTermsMismatch = 20,
 }
 
 /// The stored result of a command. A retry returns it again.
@@ -122,6 +123,9 @@ impl From<&Refusal> for ZfOutcome {
             Refusal::EntryExists { .. } => Self::EntryExists,
             Refusal::OfferNotFound { .. } => Self::OfferNotFound,
             Refusal::OfferExists { .. } => Self::OfferExists,
+            Refusal::OfferTermsMismatch { .. } | Refusal::OfferTermsMissing => {
+                Self::OfferTermsMismatch
+            }
             Refusal::AccountNotEmpty { .. } => Self::AccountNotEmpty,
         }
     }

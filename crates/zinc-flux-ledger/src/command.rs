@@ -10,8 +10,8 @@ use crate::limits::{
     MAX_OPERATION_COUNT, MAX_QUANTITY_COUNT, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
 };
 use crate::{
-    Account, AccountId, AssetSelection, CommandKey, Notice, OfferId, OfferTerms, QuantityId,
-    RegionId, StateEntry,
+    AcceptedTerms, Account, AccountId, AssetSelection, Assets, CommandKey, Notice, OfferId,
+    OfferTerms, QuantityId, RegionId, StateEntry,
 };
 
 /// The `caller` of the feed entries that hold a notice.
@@ -105,8 +105,8 @@ pub enum Operation {
         to_account: AccountId,
         terms: Box<OfferTerms>,
     },
-    /// Credits an offer that `account` has received, and sends its price to `from_account`.
-    AcceptOffer {
+    /// An acceptance from before 0.4.0, in the feed or in a retry. A new command with it is refused.
+    AcceptOfferWithoutTerms {
         account: AccountId,
         from_account: AccountId,
         offer: OfferId,
@@ -115,6 +115,14 @@ pub enum Operation {
     CancelOffer { account: AccountId, offer: OfferId },
     /// Appears only in the feed, as an entry's single operation. A command with it is invalid.
     Notice(Box<Notice>),
+    /// Credits an offer that `account` has received, and sends its price to `from_account`. It is
+    /// refused unless `terms` equal the offer's.
+    AcceptOffer {
+        account: AccountId,
+        from_account: AccountId,
+        offer: OfferId,
+        terms: Box<AcceptedTerms>,
+    },
 }
 
 /// An atomic list of operations with an idempotency key.
@@ -186,6 +194,12 @@ impl Command {
                         MAX_OFFER_TIMEOUT_S as usize,
                     )?;
                 }
+                Operation::AcceptOffer { terms, .. } => {
+                    let Assets { amounts, entries } = &terms.give;
+                    check_asset_sizes(amounts.len(), entries.keys())?;
+                    check_assets(&terms.take)?;
+                    value_bytes += (entries.values().map(|entry| entry.value.len())).sum::<usize>();
+                }
                 Operation::Notice(_) => {
                     let cause = "a notice appears only in the feed".to_owned();
                     return Err(CommandError::InvalidOperation { cause });
@@ -216,13 +230,17 @@ fn check_recipient(account: AccountId, to_account: AccountId) -> Result<(), Comm
 
 /// Returns the number of amounts and entries.
 fn check_assets(assets: &AssetSelection) -> Result<usize, CommandError> {
-    let AssetSelection { amounts, entries } = assets;
-    check_size("amount count", amounts.len(), 0, MAX_QUANTITY_COUNT)?;
-    check_size("entry count", entries.len(), 0, MAX_ASSET_ENTRY_COUNT)?;
-    for key in entries.keys() {
-        check_size("key length", key.len(), 1, MAX_STATE_KEY_BYTES)?;
-    }
-    Ok(amounts.len() + entries.len())
+    check_asset_sizes(assets.amounts.len(), assets.entries.keys())?;
+    Ok(assets.amounts.len() + assets.entries.len())
+}
+
+fn check_asset_sizes<'a>(
+    amount_count: usize,
+    mut entry_keys: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<(), CommandError> {
+    check_size("amount count", amount_count, 0, MAX_QUANTITY_COUNT)?;
+    check_size("entry count", entry_keys.len(), 0, MAX_ASSET_ENTRY_COUNT)?;
+    entry_keys.try_for_each(|key| check_size("key length", key.len(), 1, MAX_STATE_KEY_BYTES))
 }
 
 fn check_size(
@@ -341,9 +359,7 @@ pub enum Refusal {
         from_account: AccountId,
         offer: OfferId,
     },
-    #[error(
-        "account {from_account} has already used the ID {offer} for an offer; each offer needs a new ID"
-    )]
+    #[error("account {from_account} already has an unsettled offer with the ID {offer}")]
     OfferExists {
         from_account: AccountId,
         offer: OfferId,
@@ -358,6 +374,13 @@ pub enum Refusal {
     },
     #[error("the border with region {to_region} is closed")]
     BorderClosed { to_region: RegionId },
+    #[error("offer {offer} of account {from_account} has other terms than the acceptance names")]
+    OfferTermsMismatch {
+        from_account: AccountId,
+        offer: OfferId,
+    },
+    #[error("accept_offer requires give and take, with the complete terms of the offer")]
+    OfferTermsMissing,
 }
 
 /// Why a command has no result. After `KeyExpired`, `KeyTableFull`, `AccountUnresolved` or

@@ -63,14 +63,6 @@ pub const MAX_HELD_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_ASSET_ENTRY_COUNT: usize = 64;
 /// Unsettled offers that an account has made, and also those that it has received.
 pub const MAX_OFFER_COUNT: usize = 1024;
-/// After this time, an account evicts the ID of a settled offer to its ranges. It refuses the reuse of either.
-pub const SETTLED_OFFER_RETENTION_MS: u64 = 600_000;
-/// IDs of settled offers that an account retains regardless of their age.
-pub const MIN_SETTLED_OFFER_COUNT: usize = 64;
-/// IDs of settled offers, beyond which an account evicts the oldest regardless of their age.
-pub const MAX_SETTLED_OFFER_COUNT: usize = 1 << 14;
-/// Ranges of consecutive evicted IDs, beyond which an account drops the lowest.
-pub const MAX_EVICTED_OFFER_RANGE_COUNT: usize = 1024;
 /// Bytes of the offers that an account has received.
 pub const MAX_ACCOUNT_OFFER_BYTES: usize = 512 << 10;
 /// The longest `timeout_s` of an offer, which is 30 days.

@@ -1,12 +1,11 @@
 //! What accounts exchange: assets, offers, and the notices that record their arrival.
 
-mod settled_ids;
+mod legacy;
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-pub(crate) use self::settled_ids::{RemovalUndo, SettledOfferIds};
 use crate::ids::{AccountId, OfferId, QuantityId, RegionId};
 use crate::state_entry::ApplicationState;
 
@@ -38,6 +37,16 @@ pub struct Assets {
     pub entries: ApplicationState,
 }
 
+impl Assets {
+    /// Returns `amount` units of `quantity`.
+    pub fn from_amount(quantity: QuantityId, amount: u64) -> Self {
+        Self {
+            amounts: [(quantity, amount)].into(),
+            ..Self::default()
+        }
+    }
+}
+
 /// The parameters of [`Operation::Offer`](crate::Operation::Offer).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferTerms {
@@ -64,6 +73,46 @@ pub struct Offer {
     pub(crate) nonce: u64,
 }
 
+impl Offer {
+    /// Returns the terms that an acceptance of this offer names.
+    pub fn to_accepted_terms(&self) -> AcceptedTerms {
+        AcceptedTerms {
+            give: self.give.clone(),
+            take: self.take.clone(),
+        }
+    }
+
+    /// Returns whether `terms` are the complete terms of this offer.
+    pub(crate) fn has_terms(&self, terms: &AcceptedTerms) -> bool {
+        let (entries, named_entries) = (&self.give.entries, &terms.give.entries);
+        are_amounts_equal(&self.give.amounts, &terms.give.amounts)
+            && are_amounts_equal(&self.take.amounts, &terms.take.amounts)
+            && self.take.entries == terms.take.entries
+            && entries.keys().eq(named_entries.keys())
+            && (entries.values().zip(named_entries.values())).all(|(entry, named_entry)| {
+                entry.value == named_entry.value
+                    && [0, entry.version].contains(&named_entry.version)
+            })
+    }
+}
+
+/// An amount of 0 equals an absent one.
+fn are_amounts_equal(left: &BTreeMap<QuantityId, u64>, right: &BTreeMap<QuantityId, u64>) -> bool {
+    let [left, right] =
+        [left, right].map(|amounts| amounts.iter().filter(|(_, amount)| **amount > 0));
+    left.eq(right)
+}
+
+/// The terms that [`Operation::AcceptOffer`](crate::Operation::AcceptOffer) names. They must equal
+/// those of the offer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedTerms {
+    /// What the accepting account gets. An entry with version 0 matches its value at any version.
+    pub give: Assets,
+    /// What it pays.
+    pub take: AssetSelection,
+}
+
 /// An offer whose outcome has not reached the account that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MadeOffer {
@@ -76,48 +125,15 @@ pub struct MadeOffer {
     pub(crate) nonce: u64,
 }
 
-/// The unsettled offers of an account, and the IDs of those that it settled last. They travel with it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The unsettled offers of an account. They travel with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "legacy::StoredOffers")]
 pub struct Offers(Option<Box<OfferMaps>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OfferMaps {
     pub received: BTreeMap<(AccountId, OfferId), Offer>,
     pub made: BTreeMap<OfferId, MadeOffer>,
-    #[serde(skip)]
-    pub settled_ids: SettledOfferIds,
-}
-
-/// The encoding of [`Offers`]. Its first two variants equal the `Option` of format 2.
-#[derive(Serialize, Deserialize)]
-enum StoredOffers<Maps, Ids> {
-    Empty,
-    Unsettled(Maps),
-    WithSettledIds(Maps, Ids),
-}
-
-impl Serialize for Offers {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0.as_deref() {
-            None => StoredOffers::Empty,
-            Some(maps) if maps.settled_ids.count_ids() == 0 => StoredOffers::Unsettled(maps),
-            Some(maps) => StoredOffers::WithSettledIds(maps, &maps.settled_ids),
-        }
-        .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Offers {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self(match StoredOffers::deserialize(deserializer)? {
-            StoredOffers::Empty => None,
-            StoredOffers::Unsettled(maps) => Some(Box::new(maps)),
-            StoredOffers::WithSettledIds(maps, settled_ids) => Some(Box::new(OfferMaps {
-                settled_ids,
-                ..maps
-            })),
-        }))
-    }
 }
 
 impl Offers {
@@ -125,7 +141,6 @@ impl Offers {
         static EMPTY_MAPS: OfferMaps = OfferMaps {
             received: BTreeMap::new(),
             made: BTreeMap::new(),
-            settled_ids: SettledOfferIds::new(),
         };
         self.0.as_deref().unwrap_or(&EMPTY_MAPS)
     }
@@ -140,10 +155,6 @@ impl Offers {
         &self.get_maps().made
     }
 
-    pub(crate) fn get_settled_ids(&self) -> &SettledOfferIds {
-        &self.get_maps().settled_ids
-    }
-
     /// Returns the number of received and made offers.
     pub fn count_offers(&self) -> usize {
         self.get_received().len() + self.get_made().len()
@@ -151,7 +162,7 @@ impl Offers {
 
     pub(crate) fn update_maps<T>(&mut self, update: impl FnOnce(&mut OfferMaps) -> T) -> T {
         let result = update(self.0.get_or_insert_default());
-        if self.count_offers() + self.get_settled_ids().count_ids() == 0 {
+        if self.count_offers() == 0 {
             self.0 = None;
         }
         result

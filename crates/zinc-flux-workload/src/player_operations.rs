@@ -1,6 +1,8 @@
 //! The operation that each action of a player sends.
 
-use zinc_flux_ledger::{AccountId, AssetSelection, Location, OfferTerms, Operation};
+use zinc_flux_ledger::{
+    AcceptedTerms, AccountId, AssetSelection, Assets, Location, OfferTerms, Operation,
+};
 
 use crate::history::PlayerAction;
 
@@ -59,10 +61,20 @@ impl PlayerAction {
                     timeout_s: OFFER_TIMEOUT_S,
                 }),
             },
-            Self::Accept { partner, offer, .. } => Operation::AcceptOffer {
+            Self::Accept {
+                partner,
+                offer,
+                quantity,
+                amount,
+                price_quantity,
+            } => Operation::AcceptOffer {
                 account,
                 from_account: partner,
                 offer,
+                terms: Box::new(AcceptedTerms {
+                    give: Assets::from_amount(quantity, amount),
+                    take: AssetSelection::from_amount(price_quantity, 1),
+                }),
             },
         }
     }

@@ -88,6 +88,10 @@ class TradeChecker:
             offer = offers.pop((seller, accept["offer"]), None)
             self._report.check_condition("trade_outcomes", offer, "no open offer for", command)
             if offer is not None:
+                has_terms = all(accept[side] == offer[side] for side in ("give", "take")) and (
+                    list(accept["give_entries"]) == [item["key"] for item in offer["give_entries"]]
+                )
+                self._report.check_condition("trade_outcomes", has_terms, "other terms in", command)
                 amount = self._move_assets(seller, buyer, offer["give"], offer["give_entries"])
                 price = self._move_assets(buyer, seller, offer["take"], [])
                 self._credits[buyer].append(Credit(command, amount, price))

@@ -28,6 +28,11 @@ def run_concurrently(*functions: Callable[[], object]) -> None:
             future.result()
 
 
+def encode_item(seller: str, index: int) -> str:
+    """Returns the Base64 value of the entry that `seller` sends in trade number `index`."""
+    return base64.b64encode(f"{seller} {index}".encode()).decode()
+
+
 class AccountClient:
     """Sends commands to the region that holds their account."""
 
@@ -146,7 +151,7 @@ class TradingClient(AccountClient):
         run_concurrently(run_trades, partial(move_account, seller), partial(move_account, buyer))
 
     def _send_assets(self, seller: str, to_account: str, index: int, **fields: object) -> None:
-        value = base64.b64encode(f"{seller} {index}".encode()).decode()
+        value = encode_item(seller, index)
         put = {"type": "put", "account": seller, "key": f"item-{index}", "value": value}
         self._execute_on_account(
             seller, put, {"account": seller, "to_account": to_account, **fields}
@@ -180,10 +185,12 @@ class TradingClient(AccountClient):
             seller, buyer, index, type="offer", offer=offer, timeout_s=timeout_s, **terms
         )
         accept = {"type": "accept_offer", "account": buyer, "from_account": seller, "offer": offer}
+        accept |= terms | {"give_entries": {f"item-{index}": {"value": encode_item(seller, index)}}}
+        other_terms = accept | {self._rng.choice(("give", "take", "give_entries")): {}}
         cancel = {"type": "cancel_offer", "account": seller, "offer": offer}
         if timeout_s == 1:
             time.sleep(self._rng.uniform(0.8, 1.1))
-        operations = [accept, accept] if timeout_s == 1 else [accept, accept, cancel]
+        operations = [accept, accept, other_terms, *([] if timeout_s == 1 else [cancel])]
         run_concurrently(*(partial(self._execute_later, 0.15, item) for item in operations))
 
     def _execute_later(self, max_delay_s: float, operation: JsonObject) -> None:

@@ -77,6 +77,19 @@ def encode_entries(entries: list[JsonObject] | None) -> bytes:
     )
 
 
+def encode_accepted_amounts(amounts: JsonObject | None) -> bytes:
+    """Returns one side of an acceptance's terms, as an optional field."""
+    return b"\0" if amounts is None else b"\1" + encode_amounts(amounts)
+
+
+def encode_offered_entries(entries: JsonObject | None) -> bytes:
+    """Returns each entry's key, version and value."""
+    return encode_list(
+        encode_text(key) + encode_u64(entry.get("version", 0)) + encode_value(entry["value"])
+        for key, entry in (entries or {}).items()
+    )
+
+
 FIELD_ENCODERS: dict[str, Encoder] = {
     **dict.fromkeys(("from", "to"), encode_location),
     **dict.fromkeys(("quantity", "reason", "key"), encode_text),
@@ -85,9 +98,11 @@ FIELD_ENCODERS: dict[str, Encoder] = {
     **dict.fromkeys(("account?", "expected_version?"), encode_optional_u64),
     **dict.fromkeys(("amounts", "give", "take"), encode_amounts),
     **dict.fromkeys(("entries", "give_entries", "take_entries"), encode_entries),
+    **dict.fromkeys(("give?", "take?"), encode_accepted_amounts),
+    "give_entries*": encode_offered_entries,
     "value": encode_value,
 }
-# The fields of each operation, in the order of the operations' tags.
+# The fields of each operation, in the order of the operations' tags. A suffix selects an encoder.
 OPERATION_FIELDS = {
     "move": "from to quantity amount",
     "source": "to quantity amount reason",
@@ -100,7 +115,7 @@ OPERATION_FIELDS = {
     "close_account": "account",
     "transfer": "account to_account amounts entries",
     "offer": "account offer to_account give take give_entries take_entries timeout_s",
-    "accept_offer": "account from_account offer",
+    "accept_offer": "account from_account offer give? take? give_entries* take_entries",
     "cancel_offer": "account offer",
 }
 OPERATION_TAGS = {name: bytes([tag]) for tag, name in enumerate(OPERATION_FIELDS)}
@@ -110,7 +125,7 @@ def encode_operation(operation: JsonObject) -> bytes:
     """Returns the tag and the fields of `operation`."""
     values = FIELD_DEFAULTS | operation
     return OPERATION_TAGS[operation["type"]] + b"".join(
-        FIELD_ENCODERS[field](values.get(field.removesuffix("?")))
+        FIELD_ENCODERS[field](values.get(field.rstrip("?*")))
         for field in OPERATION_FIELDS[operation["type"]].split()
     )
 

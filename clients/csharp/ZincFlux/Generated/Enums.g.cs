@@ -108,6 +108,7 @@ public enum Outcome : uint
     OfferExists = 17,
     AccountNotEmpty = 18,
     BorderClosed = 19,
+    OfferTermsMismatch = 20,
 }
 
 /// <summary>What a region knows about an account.</summary>
@@ -157,7 +158,7 @@ public enum OperationKind : uint
     Transfer = 10,
     /// <summary>Offers the trade from the account <c>location</c> to the account <c>destination</c>.</summary>
     Offer = 11,
-    /// <summary>Accepts, for the account <c>location</c>, the trade's <c>offer</c> of the account <c>destination</c>.</summary>
+    /// <summary>Accepts, for the account <c>location</c>, an offer of the account <c>destination</c>. <c>value</c> is a <c>ZfAcceptance</c>.</summary>
     AcceptOffer = 12,
     /// <summary>Requests the refund of the trade's <c>offer</c> of the account <c>location</c>.</summary>
     CancelOffer = 13,

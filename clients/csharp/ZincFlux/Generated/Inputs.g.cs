@@ -288,3 +288,76 @@ internal unsafe partial struct ZfTrade : INativeInput<Trade, ZfTrade>
 
     partial void FinishConversion(in Trade input, ref Arena arena);
 }
+
+/// <summary>An entry that an acceptance expects to get.</summary>
+public readonly partial record struct AcceptedEntry
+{
+    /// <summary>The entry's key.</summary>
+    public string? Key { get; init; }
+    /// <summary>The entry's value.</summary>
+    public ReadOnlyMemory<byte> Value { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfAcceptedEntry : INativeInput<AcceptedEntry, ZfAcceptedEntry>
+{
+    public byte* key;
+    public byte* value;
+    public nuint value_length;
+
+    public static ZfAcceptedEntry Convert(in AcceptedEntry input, ref Arena arena)
+    {
+        ZfAcceptedEntry output = new()
+        {
+            key = arena.CopyString(input.Key),
+            value = arena.CopyArray(input.Value.Span),
+            value_length = (nuint)input.Value.Length,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in AcceptedEntry input, ref Arena arena);
+}
+
+/// <summary>The offer that an acceptance names, with its complete terms.
+/// Pass its address as the operation's <c>value</c>, and its size as <c>value_length</c>.</summary>
+public readonly partial record struct Acceptance
+{
+    /// <summary>The ID of the offer among those of the offering account.</summary>
+    public ulong Offer { get; init; }
+    /// <summary>The units that the accepting account gets, indexed by quantity.</summary>
+    public ReadOnlyMemory<ulong> Amounts { get; init; }
+    /// <summary>The entries that it gets.</summary>
+    public ReadOnlyMemory<AcceptedEntry> Entries { get; init; }
+    /// <summary>The price that it pays.</summary>
+    public Assets Take { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfAcceptance : INativeInput<Acceptance, ZfAcceptance>
+{
+    public ulong offer;
+    public ulong* amounts;
+    public nuint amount_count;
+    public ZfAcceptedEntry* entries;
+    public nuint entry_count;
+    public ZfAssets take;
+
+    public static ZfAcceptance Convert(in Acceptance input, ref Arena arena)
+    {
+        ZfAcceptance output = new()
+        {
+            offer = input.Offer,
+            amounts = arena.CopyArray(input.Amounts.Span),
+            amount_count = (nuint)input.Amounts.Length,
+            entries = arena.ConvertArray<AcceptedEntry, ZfAcceptedEntry>(input.Entries.Span),
+            entry_count = (nuint)input.Entries.Length,
+            take = ZfAssets.Convert(input.Take, ref arena),
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in Acceptance input, ref Arena arena);
+}

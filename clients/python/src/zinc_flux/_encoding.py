@@ -13,7 +13,7 @@ from pydantic import BaseModel
 
 from . import operations as types
 from .models import CommandResult, OperationOutput, Problem
-from .operations import Account, Cell, Entry, Operation
+from .operations import Account, Cell, Entry, OfferedEntry, Operation
 
 MAX_BODY_BYTES = 2 << 20
 # A command of this size still fits in a batch.
@@ -126,6 +126,24 @@ def _read_entries(reader: _Reader) -> object:
     ]
 
 
+def _encode_offered_entries(entries: Mapping[str, OfferedEntry]) -> bytes:
+    parts = [
+        _KEY.encode(key) + _U64.pack(entry.version) + _VALUE.encode(entry.value)
+        for key, entry in entries.items()
+    ]
+    return _U32.pack(len(parts)) + b"".join(parts)
+
+
+def _read_offered_entries(reader: _Reader) -> object:
+    return {
+        _KEY.read_json(reader): {
+            "version": reader.read_integer(_U64),
+            "value": _VALUE.read_json(reader),
+        }
+        for _ in range(reader.read_integer(_U32))
+    }
+
+
 _DECIMAL = _Field(_U64.pack, lambda reader: str(reader.read_integer(_U64)))
 _SMALL_INTEGER = _Field(_U32.pack, lambda reader: reader.read_integer(_U32))
 _VERSION = _make_optional(_Field(_U64.pack, lambda reader: reader.read_integer(_U64)))
@@ -135,6 +153,7 @@ _VALUE = _Field(_encode_bytes, lambda reader: base64.b64encode(reader.read_bytes
 _LOCATION = _Field(_encode_location, _read_location)
 _AMOUNTS = _Field(_encode_amounts, _read_amounts)
 _ENTRIES = _Field(_encode_entries, _read_entries)
+_OFFERED_ENTRIES = _Field(_encode_offered_entries, _read_offered_entries)
 _OWNER = _make_optional(_DECIMAL)
 
 # The fields of each operation. Its index is its tag.
@@ -158,7 +177,12 @@ _LAYOUTS: list[tuple[type[Any], dict[str, _Field]]] = [
         | {"give": _AMOUNTS, "take": _AMOUNTS, "give_entries": _ENTRIES, "take_entries": _ENTRIES}
         | {"timeout_s": _SMALL_INTEGER},
     ),
-    (types.AcceptOffer, {"account": _DECIMAL, "from_account": _DECIMAL, "offer": _DECIMAL}),
+    (
+        types.AcceptOffer,
+        {"account": _DECIMAL, "from_account": _DECIMAL, "offer": _DECIMAL}
+        | dict.fromkeys(("give", "take"), _make_optional(_AMOUNTS))
+        | {"give_entries": _OFFERED_ENTRIES, "take_entries": _ENTRIES},
+    ),
     (types.CancelOffer, {"account": _DECIMAL, "offer": _DECIMAL}),
 ]
 _Encoders = list[tuple[str, Callable[[Any], bytes]]]

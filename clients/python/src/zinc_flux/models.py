@@ -5,7 +5,7 @@ from uuid import UUID
 
 from pydantic import Base64Bytes, BaseModel
 
-from .operations import Entry, Operation
+from .operations import AcceptOffer, Entry, OfferedEntry, Operation
 
 
 class Problem(BaseModel):
@@ -69,6 +69,16 @@ class ReceivedOffer(BaseModel):
     give_entries: dict[str, StateEntry]
     take_entries: list[Entry]
     expiry_unix_ms: int
+
+    def build_acceptance(self, account: int) -> AcceptOffer:
+        """Returns the operation with which `account` accepts this offer on exactly these terms."""
+        entries = {
+            key: OfferedEntry(entry.value, entry.version)
+            for key, entry in self.give_entries.items()
+        }
+        return AcceptOffer(
+            account, self.from_account, self.offer, self.give, self.take, entries, self.take_entries
+        )
 
 
 class MadeOffer(BaseModel):

@@ -149,12 +149,28 @@ class Offer:
 
 
 @dataclass
+class OfferedEntry:
+    """An entry that an acceptance expects to get. A `version` of 0 matches any."""
+
+    value: Base64Bytes
+    version: int = 0
+
+
+@dataclass
 class AcceptOffer:
-    """Credits an offer that `account` has received, and sends its price to `from_account`."""
+    """Credits an offer that `account` has received, and sends its price to `from_account`.
+
+    It names the offer's complete terms, as `ReceivedOffer.build_acceptance` does. `give` and
+    `take` are required. Only feed entries from before 0.4.0 lack them.
+    """
 
     account: DecimalInteger
     from_account: DecimalInteger
     offer: DecimalInteger
+    give: dict[str, DecimalInteger] | None = None
+    take: dict[str, DecimalInteger] | None = None
+    give_entries: dict[str, OfferedEntry] = field(default_factory=dict)
+    take_entries: list[Entry] = field(default_factory=list)
     type: Literal["accept_offer"] = field(default="accept_offer", repr=False)
 
 

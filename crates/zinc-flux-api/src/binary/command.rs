@@ -48,7 +48,7 @@ define_operations! {
     8 => CloseAccount { account }
     9 => Transfer { account, to_account, amounts, entries }
     10 => Offer { account, offer, to_account, give, take, give_entries, take_entries, timeout_s }
-    11 => AcceptOffer { account, from_account, offer }
+    11 => AcceptOffer { account, from_account, offer, give, take, give_entries, take_entries }
     12 => CancelOffer { account, offer }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::MessageError;
 use crate::{
-    AccountKey, Amount, Amounts, CommandKey, EntrySelector, Location, OfferKey, OperationOutput,
-    StateValue,
+    AccountKey, Amount, Amounts, CommandKey, EntrySelector, Location, OfferKey, OfferedEntry,
+    OperationOutput, StateValue,
 };
 
 pub(super) trait Field: Sized {
@@ -82,7 +82,9 @@ macro_rules! define_structs {
 define_structs! {
     AccountKey { 0 }
     Amount { 0 }
+    Amounts { 0 }
     OfferKey { 0 }
+    OfferedEntry { version, value }
     EntrySelector { key, expected_version }
     OperationOutput { operation_index, version, value }
 }
@@ -153,27 +155,25 @@ impl<T: Field> Field for Vec<T> {
     }
 }
 
-impl Field for Amounts {
+impl<T: Field> Field for BTreeMap<String, T> {
     fn write(&self, output: &mut Vec<u8>) {
-        to_length(self.0.len()).write(output);
-        for (name, amount) in &self.0 {
+        to_length(self.len()).write(output);
+        for (name, value) in self {
             name.write(output);
-            amount.write(output);
+            value.write(output);
         }
     }
 
     fn read(input: &mut &[u8]) -> Result<Self, MessageError> {
-        let mut amounts = BTreeMap::new();
+        let mut values = Self::new();
         for _ in 0..u32::read(input)? {
             let name = String::read(input)?;
-            if amounts.contains_key(&name) {
-                return Err(MessageError::new(format_args!(
-                    "quantity {name:?} is listed twice"
-                )));
+            if values.contains_key(&name) {
+                return Err(MessageError::new(format_args!("{name:?} is listed twice")));
             }
-            amounts.insert(name, Amount::read(input)?);
+            values.insert(name, T::read(input)?);
         }
-        Ok(Self(amounts))
+        Ok(values)
     }
 }
 

@@ -24,7 +24,8 @@ fn build_command_with_every_operation() -> Command {
         {"type": "close_account", "account": "13"},
         {"type": "transfer", "account": "14", "to_account": "15", "amounts": amounts, "entries": entries},
         {"type": "offer", "account": "16", "offer": "17", "to_account": "18", "give": amounts, "take_entries": entries},
-        {"type": "accept_offer", "account": "19", "from_account": "20", "offer": "21"},
+        {"type": "accept_offer", "account": "19", "from_account": "20", "offer": "21", "give": amounts, "take": {},
+         "give_entries": {"map": {"version": 3, "value": "AAEC"}}, "take_entries": entries},
         {"type": "cancel_offer", "account": "22", "offer": "23"},
     ]))
 }

@@ -293,7 +293,15 @@ fn convert_request(plan: &Plan, request: &PlayerRequest) -> anyhow::Result<api::
                 account,
                 from_account,
                 offer,
+                ref terms,
             } => Ok(api::Operation::AcceptOffer {
+                give: Some(convert_amounts(&AssetSelection {
+                    amounts: terms.give.amounts.clone(),
+                    ..Default::default()
+                })),
+                take: Some(convert_amounts(&terms.take)),
+                give_entries: Default::default(),
+                take_entries: Vec::new(),
                 account: account.0.into(),
                 from_account: from_account.0.into(),
                 offer: offer.0.into(),

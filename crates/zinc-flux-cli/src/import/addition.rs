@@ -79,7 +79,6 @@ pub(super) fn check_record(record: &Record) -> Result<()> {
         }
         Record::Border(border) if border.is_closed == Some(true) => "border.is_closed",
         Record::Border(border) if border.escrow_bounds.is_some() => "border.escrow_bounds",
-        Record::Account(account) if !account.settled_offers.is_empty() => "account.settled_offers",
         Record::State(state) if state.version.is_some() => "state.version",
         _ => return Ok(()),
     };

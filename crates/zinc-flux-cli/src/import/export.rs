@@ -155,12 +155,8 @@ impl RecordWriter<'_> {
                 id: Integer(id.0),
                 region,
                 balances,
-                settled_offers: (account.offers.list_settled_ids())
-                    .map(|(offer, unix_time_ms)| [offer.0, unix_time_ms].map(Integer))
-                    .collect(),
-                settled_offer_ranges: (account.offers.list_evicted_ranges())
-                    .map(|range| [*range.start(), *range.end()].map(Integer))
-                    .collect(),
+                _settled_offers: serde::de::IgnoredAny,
+                _settled_offer_ranges: serde::de::IgnoredAny,
             }))?;
             self.write_state(None, Some(id), account.state)?;
         }

@@ -20,8 +20,7 @@ use zinc_flux::limits::{
 };
 use zinc_flux::world::{DEFAULT_ESCROW_BOUND, RegionParameters, WorldError, validate_cell_pairs};
 use zinc_flux::{
-    Account, AccountId, OfferId, Offers, QuantityDefinition, QuantityId, RegionContents, RegionId,
-    StateEntry,
+    Account, AccountId, QuantityDefinition, QuantityId, RegionContents, RegionId, StateEntry,
 };
 
 pub use self::addition::read_addition;
@@ -300,18 +299,7 @@ impl WorldBuilder {
         if let Some(other_region) = self.account_regions.insert(id, region) {
             bail!("account.id: account {id} is already defined, in region {other_region}");
         }
-        let ids = (record.settled_offers.iter()).map(|[id, time_ms]| (OfferId(id.0), time_ms.0));
-        let ranges = (record.settled_offer_ranges.iter()).map(|[first, last]| first.0..=last.0);
-        let (ids, ranges) = (Vec::from_iter(ids), Vec::from_iter(ranges));
-        ensure!(
-            ranges.is_empty() || !ids.is_empty(),
-            "account.settled_offer_ranges: expected at least one of settled_offers too"
-        );
-        if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
-            bail!("account.settled_offer_ranges: {range:?} ends before its start");
-        }
         let account = Account {
-            offers: Offers::from_settled_ids(ids, ranges),
             balances: self
                 .add_amounts(record.balances)
                 .context("account.balances")?

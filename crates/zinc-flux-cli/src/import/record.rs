@@ -131,12 +131,11 @@ pub struct AccountRecord {
     pub region: RegionId,
     #[serde(default, with = "maps_duplicate_key_is_error")]
     pub balances: BTreeMap<String, Integer>,
-    /// The ID and the Unix time in milliseconds of each of the last settled offers, oldest first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub settled_offers: Vec<[Integer; 2]>,
-    /// The first and last ID of each range of earlier settled offers.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub settled_offer_ranges: Vec<[Integer; 2]>,
+    /// Exports of 0.3.0 have this field and the next.
+    #[serde(default, skip_serializing, rename = "settled_offers")]
+    pub _settled_offers: serde::de::IgnoredAny,
+    #[serde(default, skip_serializing, rename = "settled_offer_ranges")]
+    pub _settled_offer_ranges: serde::de::IgnoredAny,
 }
 
 #[skip_serializing_none]

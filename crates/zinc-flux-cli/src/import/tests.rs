@@ -188,14 +188,10 @@ fn invalid_offers_transfers_and_versions_are_refused() {
 }
 
 #[test]
-fn addition_refuses_settled_offer_ids() {
+fn settled_offer_ids_of_an_earlier_export_are_ignored() {
     let lines = r#"{"region": {"id": 9, "cell_count": 1, "tick_hz": 1}}
-        {"account": {"id": 1, "region": 9, "settled_offers": [[7, 0]]}}"#;
-    let error = read_addition(lines.as_bytes(), Vec::new()).unwrap_err();
-    assert_eq!(
-        format!("{error:#}"),
-        "line 2: account.settled_offers: only a new world can import it"
-    );
+        {"account": {"id": 1, "region": 9, "settled_offers": [[7, 0]], "settled_offer_ranges": [[2, 4]]}}"#;
+    read_addition(lines.as_bytes(), Vec::new()).unwrap();
 }
 
 #[test]

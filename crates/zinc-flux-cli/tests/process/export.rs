@@ -188,10 +188,11 @@ fn imported_world_keeps_state_trades_and_topology() {
         reply["outputs"][0]["version"],
         old_reply["outputs"][0]["version"]
     );
-    api.apply_command(
-        70,
-        json!([{ "type": "accept_offer", "account": "2", "from_account": "1", "offer": "7" }]),
-    );
+    let acceptance = json!({
+        "type": "accept_offer", "account": "2", "from_account": "1", "offer": "7",
+        "give": { "gold": "2" }, "give_entries": { "sword": { "value": "/wA=" } }, "take": { "ore": "3" },
+    });
+    api.apply_command(70, json!([acceptance]));
     api.apply_command(
         0,
         json!([build_cancellation("8"), { "type": "delete", "account": "1", "key": "shield" }]),
@@ -245,44 +246,6 @@ fn backup_opens_with_more_quantities_than_a_removed_initial_border_could_hold() 
     for copy in [restored, import_export(&cluster, 1)] {
         assert_eq!(copy.connect_api().get_balance(0, 1, "sand"), Some(7));
     }
-}
-
-#[test]
-fn imported_world_refuses_the_ids_of_settled_offers() {
-    let workspace = Workspace::new();
-    let world = r#"{"world": {"name": "shop"}}
-        {"quantity": {"name": "gold"}}
-        {"region": {"id": 0, "cell_count": 1, "tick_hz": 1}}
-        {"account": {"id": 1, "region": 0, "balances": {"gold": 9}, "settled_offers": [[7, 0]], "settled_offer_ranges": [[2, 4]]}}
-        {"account": {"id": 2, "region": 0}}"#;
-    fs::write(workspace.get_path("shop.jsonl"), world).unwrap();
-    for (old_text, new_text) in [("[[2, 4]]", "[[4, 2]]"), ("[[7, 0]]", "[]")] {
-        let path = workspace.get_path("invalid.jsonl");
-        fs::write(path, world.replace(old_text, new_text)).unwrap();
-        let command = "up --import invalid.jsonl --nodes 1";
-        workspace.assert_failure(command, 2, "line 4: account.settled_offer_ranges");
-    }
-    let cluster = Cluster::start_in(workspace, "--import shop.jsonl --nodes 1");
-    let build_offer = |id: u64| json!({ "type": "offer", "account": "1", "offer": id.to_string(), "to_account": "2", "give": { "gold": "1" } });
-    let api = cluster.connect_api();
-    let cancellation = json!({ "type": "cancel_offer", "account": "1", "offer": "9" });
-    api.apply_command(0, json!([build_offer(9), cancellation]));
-    wait_until("the refund arrives", || {
-        api.get_balance(0, 1, "gold") == Some(9)
-    });
-    cluster.workspace.run_command("export world.jsonl");
-
-    let imported = import_export(&cluster, 1);
-    let api = imported.connect_api();
-    for id in [9, 7, 2, 4] {
-        let (status, body) = api.post_command(0, Uuid::now_v7(), &json!([build_offer(id)]));
-        assert_eq!(
-            (status, &body["code"]),
-            (409, &json!("offer_exists")),
-            "offer {id}"
-        );
-    }
-    api.apply_command(0, json!([1, 5, 8].map(build_offer)));
 }
 
 #[test]

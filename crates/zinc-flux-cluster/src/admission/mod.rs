@@ -56,6 +56,11 @@ pub fn estimate_command_cost(command: &Command) -> usize {
         Operation::Offer { terms, .. } => {
             estimate_assets(&terms.give) + estimate_assets(&terms.take)
         }
+        Operation::AcceptOffer { terms, .. } => {
+            let entries = terms.give.entries.iter();
+            let sizes = entries.map(|(key, entry)| OPERATION_COST + key.len() + entry.value.len());
+            sizes.sum::<usize>() + estimate_assets(&terms.take)
+        }
         _ => 0,
     });
     COMMAND_COST + command.operations.len() * OPERATION_COST + costs.sum::<usize>()

@@ -31,7 +31,7 @@ use zinc_flux_ledger::{
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan};
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
-use crate::trades::{ACCEPT, BUYER, CANCEL, SELLER, build_offer, start_market};
+use crate::trades::{BUYER, CANCEL, SELLER, build_acceptance, build_offer, start_market};
 
 pub const DUNGEON: RegionId = RegionId(1000);
 pub const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
@@ -469,7 +469,7 @@ fn backup_at_any_point_of_a_change_restores_a_balanced_world() {
 #[test]
 fn offer_from_a_removed_region_settles_after_its_heir_is_forgotten() {
     for (region, operation, balances, sword_owner) in [
-        (RegionId(8), ACCEPT, [129, 71], BUYER),
+        (RegionId(8), build_acceptance(), [129, 71], BUYER),
         (REGION_1, CANCEL, [100, 100], SELLER),
     ] {
         let mut cluster = start_market();

@@ -12,8 +12,8 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{HostEventKind, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, ExportLine};
 use zinc_flux_ledger::{
-    Account, AccountId, AssetSelection, Assets, Location, Message, MessageKind, NoticeKind,
-    OfferId, OfferTerms, Operation, Refusal, RegionId, RegionState,
+    AcceptedTerms, Account, AccountId, AssetSelection, Assets, Location, Message, MessageKind,
+    NoticeKind, OfferId, OfferTerms, Operation, Refusal, RegionId, RegionState, StateEntry,
 };
 
 use crate::accounts::{
@@ -27,11 +27,6 @@ use crate::player::expect_variant;
 pub const SELLER: AccountId = AccountId(1);
 pub const BUYER: AccountId = AccountId(2);
 const OFFER: OfferId = OfferId(9);
-pub const ACCEPT: Operation = Operation::AcceptOffer {
-    account: BUYER,
-    from_account: SELLER,
-    offer: OFFER,
-};
 pub const CANCEL: Operation = Operation::CancelOffer {
     account: SELLER,
     offer: OFFER,
@@ -87,6 +82,21 @@ pub fn build_offer(timeout_s: u32) -> Operation {
             take,
             timeout_s,
         }),
+    }
+}
+
+/// Accepts the terms of [`build_offer`].
+pub fn build_acceptance() -> Operation {
+    let mut give = Assets::from_amount(ORE, 1);
+    let (version, value) = (0, vec![7; 5].into());
+    give.entries
+        .insert("sword".to_owned(), StateEntry { version, value });
+    let take = select_assets(30, &[]);
+    Operation::AcceptOffer {
+        account: BUYER,
+        from_account: SELLER,
+        offer: OFFER,
+        terms: Box::new(AcceptedTerms { give, take }),
     }
 }
 
@@ -253,7 +263,10 @@ fn bad_input_is_refused_and_changes_nothing() {
         let operations = [build_transfer(99, &[]), build_offer(5), operation];
         assert_eq!(cluster.try_command(0, operations), Ok(Some(refusal)));
     }
-    assert_eq!(cluster.try_command(8, [ACCEPT]), OFFER_NOT_FOUND);
+    assert_eq!(
+        cluster.try_command(8, [build_acceptance()]),
+        OFFER_NOT_FOUND
+    );
     assert_eq!(cluster.try_command(0, [CANCEL]), OFFER_NOT_FOUND);
     cluster.wait_for_holdings([100, 100], SELLER);
 }
@@ -348,8 +361,11 @@ fn a_trade_takes_two_requests_in_one_region_or_two() {
         cluster.apply_command(8, [build_carry(BUYER, buyer_region)]);
         cluster.delay_packets(0, 7, 40);
         cluster.apply_command(0, [build_offer(600)]);
-        cluster.apply_command(buyer_region, [ACCEPT]);
-        assert_eq!(cluster.try_command(buyer_region, [ACCEPT]), OFFER_NOT_FOUND);
+        cluster.apply_command(buyer_region, [build_acceptance()]);
+        assert_eq!(
+            cluster.try_command(buyer_region, [build_acceptance()]),
+            OFFER_NOT_FOUND
+        );
         cluster.wait_for_holdings([129, 71], BUYER);
         assert_eq!(
             cluster.list_notices(0).pop(),
@@ -370,7 +386,10 @@ fn an_offer_travels_with_its_account_and_expires_after_a_failover() {
     assert_eq!(cluster.read_account(BUYER).offers.count_offers(), 1);
     cluster.wait_for_holdings([100, 100], SELLER);
     assert_eq!(cluster.list_notices(0), [NoticeKind::OfferExpired]);
-    assert_eq!(cluster.try_command(5, [ACCEPT]), OFFER_NOT_FOUND);
+    assert_eq!(
+        cluster.try_command(5, [build_acceptance()]),
+        OFFER_NOT_FOUND
+    );
 }
 
 #[test]
@@ -378,14 +397,17 @@ fn exactly_one_of_a_cancellation_and_an_acceptance_wins() {
     let mut cluster = start_market();
     cluster.apply_command(0, [build_offer(600), CANCEL]);
     cluster.wait_for_holdings([100, 100], SELLER);
-    assert_eq!(cluster.try_command(8, [ACCEPT]), OFFER_NOT_FOUND);
+    assert_eq!(
+        cluster.try_command(8, [build_acceptance()]),
+        OFFER_NOT_FOUND
+    );
     assert_eq!(cluster.list_notices(0), [NoticeKind::OfferCancelled]);
 
     let mut cluster = start_market();
     cluster.apply_command(0, [build_offer(600)]);
     cluster.delay_packets(0, 8, 40);
     cluster.apply_command(0, [CANCEL]);
-    cluster.apply_command(8, [ACCEPT]);
+    cluster.apply_command(8, [build_acceptance()]);
     cluster.wait_for_holdings([129, 71], BUYER);
     assert_eq!(cluster.list_notices(0), [NoticeKind::OfferAccepted]);
 }
@@ -446,7 +468,10 @@ fn assets_reach_an_account_whose_former_region_is_down() {
         // The next leader of region 4 must report the arrival.
         cluster.kill_process(4);
         cluster.start_node(4);
-        assert_eq!(cluster.execute_batch(RegionId(0), vec![ACCEPT]), [Ok(None)]);
+        assert_eq!(
+            cluster.execute_batch(RegionId(0), vec![build_acceptance()]),
+            [Ok(None)]
+        );
         cluster.wait_until(15, |cluster| {
             cluster.get_state(4).get_accounts()[&SELLER].get_balance(ORE) == 129
         });
@@ -499,7 +524,7 @@ fn a_price_needs_no_registry_while_its_payee_stays_in_one_region() {
     cluster.apply_command(6, [build_offer(600)]);
     cluster.run_for(Duration::from_secs(6));
     (0..6).for_each(|node| cluster.kill_process(node));
-    cluster.apply_command(8, [ACCEPT]);
+    cluster.apply_command(8, [build_acceptance()]);
     cluster.run_for(DELIVERY_DURATION);
     assert_eq!(
         cluster.list_notices(6).pop(),
@@ -511,7 +536,7 @@ fn a_price_needs_no_registry_while_its_payee_stays_in_one_region() {
 fn a_price_that_does_not_fit_is_held_for_its_payee() {
     let mut cluster = start_market();
     cluster.apply_command(0, [build_offer(600), build_source(SELLER, u64::MAX - 99)]);
-    cluster.apply_command(8, [ACCEPT]);
+    cluster.apply_command(8, [build_acceptance()]);
     cluster.wait_until(20, |cluster| {
         cluster.read_status(RegionId(0)).undeliverable_accounts == [SELLER]
     });
@@ -559,7 +584,7 @@ fn a_restored_backup_completes_each_delivery_once() {
         assert_eq!(receiver.accounts.len(), usize::from(is_applied));
 
         let mut restored = start_cluster_from(|snapshots| *snapshots = backup);
-        restored.apply_command(8, [ACCEPT]);
+        restored.apply_command(8, [build_acceptance()]);
         restored.apply_command(7, [build_transfer(1, &[])]);
         restored.wait_for_holdings([125, 75], BUYER);
     }

@@ -370,7 +370,7 @@ static void test_trade(const ZfNode* node) {
   const ZfTrade gift = {.give = ore};
   const ZfTrade sale = {.offer = 9, .give = item, .take = ore, .timeout_s = 600};
   const ZfTrade cancelled_sale = {.offer = 8, .give = item, .take = ore, .timeout_s = 600};
-  const ZfTrade* trades[] = {&gift, &cancelled_sale, &cancelled_sale, &sale, &sale};
+  const ZfTrade* trades[] = {&gift, &cancelled_sale, &cancelled_sale, &sale};
   ZfOperation operations[] = {
       {.kind = ZF_OPERATION_PUT, .location = buyer, .key = "name"},
       {.kind = ZF_OPERATION_TRANSFER, .location = seller, .destination = buyer},
@@ -379,10 +379,14 @@ static void test_trade(const ZfNode* node) {
       {.kind = ZF_OPERATION_OFFER, .location = seller, .destination = buyer},
       {.kind = ZF_OPERATION_ACCEPT_OFFER, .location = buyer, .destination = seller},
       {.kind = ZF_OPERATION_CLOSE_ACCOUNT, .location = buyer}};
-  for (size_t index = 1; index < 6; ++index) {
+  for (size_t index = 1; index < 5; ++index) {
     operations[index].value = (const uint8_t*)trades[index - 1];
     operations[index].value_length = sizeof(ZfTrade);
   }
+  const ZfAcceptedEntry sword = {"item", (const uint8_t*)"sword", 5};
+  const ZfAcceptance acceptance = {.offer = 9, .entries = &sword, .entry_count = 1, .take = ore};
+  operations[5].value = (const uint8_t*)&acceptance;
+  operations[5].value_length = sizeof(acceptance);
   ZfTick* tick = begin_tick(node, 1);
   apply_operations(node, tick, operations, 5);
   check_offer(tick, buyer.id);

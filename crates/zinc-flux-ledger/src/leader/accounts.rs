@@ -58,6 +58,7 @@ impl Operation {
             | Self::RequireAccount { account }
             | Self::CloseAccount { account }
             | Self::AcceptOffer { account, .. }
+            | Self::AcceptOfferWithoutTerms { account, .. }
             | Self::CancelOffer { account, .. } => (Some(account), None),
             Self::Get { account, .. } | Self::Delete { account, .. } => (account, None),
             Self::Put { account, .. } => (None, account),
@@ -92,6 +93,7 @@ impl RegionState {
                 account,
                 from_account,
                 offer,
+                ..
             } => (self.accounts.get_account(account)).is_some_and(|contents| {
                 !contents
                     .offers

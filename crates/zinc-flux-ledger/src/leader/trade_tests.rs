@@ -37,7 +37,7 @@ fn create_scan(remaining_count: usize) -> MessageScan {
     }
 }
 
-fn choose_operation(rng: &mut Rng, first_offer_id: u64) -> Operation {
+fn choose_operation(rng: &mut Rng, state: &RegionState, first_offer_id: u64) -> Operation {
     let account = AccountId(rng.u64(..ACCOUNT_COUNT));
     let partner = AccountId((account.0 + rng.u64(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT);
     let (offer, key) = (
@@ -94,6 +94,9 @@ fn choose_operation(rng: &mut Rng, first_offer_id: u64) -> Operation {
             account,
             from_account: partner,
             offer,
+            terms: (state.accounts.get_account(account))
+                .and_then(|contents| contents.offers.get_received().get(&(partner, offer)))
+                .map_or_else(Box::default, |offer| offer.to_accepted_terms().into()),
         },
         9 => Operation::CancelOffer { account, offer },
         _ => Operation::CloseAccount { account },
@@ -160,7 +163,7 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
             key: CommandKey::new(20 * step, 0),
             caller: String::new(),
             operations: (0..rng.u8(1..4))
-                .map(|_| choose_operation(&mut rng, step / 50))
+                .map(|_| choose_operation(&mut rng, state, step / 50))
                 .collect(),
         };
         if let Ok(reply) = leader.execute_command(&command, 20 * step)

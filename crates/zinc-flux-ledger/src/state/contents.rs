@@ -7,9 +7,6 @@ use crate::limits::{
 };
 use crate::{ApplicationState, RegionContents};
 
-/// Far above what an account retains, even after merges, and small enough for a carry.
-const MAX_INITIAL_OFFER_ID_COUNT: usize = 1 << 20;
-
 impl RegionContents {
     /// Checks that a region of `cell_count` cells and `quantity_count` quantities can hold these contents.
     pub fn validate(&self, cell_count: u32, quantity_count: usize) -> Result<(), String> {
@@ -48,11 +45,6 @@ impl RegionContents {
             if account.offers.count_offers() > 0 {
                 return Err(format!("account {id} has offers; a new account has none"));
             }
-            check_size(
-                "an account's settled offer IDs and ranges",
-                account.offers.get_settled_ids().count_entries(),
-                MAX_INITIAL_OFFER_ID_COUNT,
-            )?;
             let byte_count = validate_state(&account.state)?;
             check_size(
                 "an account's state bytes",

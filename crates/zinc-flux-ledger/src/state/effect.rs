@@ -100,12 +100,9 @@ pub(crate) enum Effect {
     SetMadeOffer(AccountId, OfferId, Option<MadeOffer>),
     /// Adds an entry with this Unix time to the feed.
     Notice(u64, Box<Notice>),
-    /// Retains the ID of an offer that the account has made, with the Unix time of its settlement.
+    /// This and the next two maintained the IDs of settled offers in format 3. They change nothing.
     RetainOfferId(AccountId, OfferId, u64),
-    /// Drops this many of the account's oldest retained IDs, and all evicted ones. The last field is
-    /// unused, but part of the stored encoding.
     DropOfferIds(AccountId, usize, Option<OfferId>),
-    /// Moves this many of the account's oldest retained IDs to its ranges of evicted IDs.
     EvictOfferIds(AccountId, usize),
     /// Later deliveries belong to this history.
     SetHistoryId(HistoryId),
@@ -270,14 +267,8 @@ impl RegionState {
             Effect::SetMadeOffer(account, id, offer) => {
                 self.accounts.write_made_offer(account, id, offer)?
             }
-            Effect::RetainOfferId(account, id, unix_time_ms) => {
-                self.accounts.retain_offer_id(account, id, unix_time_ms)?
-            }
-            Effect::DropOfferIds(account, count, _) => {
-                (self.accounts).remove_offer_ids(account, |ids| ids.drop_ids(count))?
-            }
-            Effect::EvictOfferIds(account, count) => {
-                (self.accounts).remove_offer_ids(account, |ids| ids.evict_ids(count))?
+            Effect::RetainOfferId(..) | Effect::DropOfferIds(..) | Effect::EvictOfferIds(..) => {
+                Undo::from_closure(|_| {})
             }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);

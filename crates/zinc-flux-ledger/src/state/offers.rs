@@ -1,9 +1,6 @@
-//! The keys of received offers, and the IDs of settled ones.
+//! The keys of received offers.
 
-use super::Undo;
-use super::accounts::AccountStore;
-use crate::trade::{RemovalUndo, SettledOfferIds};
-use crate::{Account, AccountId, OfferId, Refusal};
+use crate::{Account, AccountId, OfferId};
 
 /// Names a received offer.
 #[derive(
@@ -32,34 +29,4 @@ pub(super) fn list_expiries(
             },
         )
     })
-}
-
-impl AccountStore {
-    pub(super) fn retain_offer_id(
-        &mut self,
-        account: AccountId,
-        id: OfferId,
-        unix_time_ms: u64,
-    ) -> Result<Undo, Refusal> {
-        self.require_account(account)?;
-        let is_new =
-            self.update_offers(account, |maps| maps.settled_ids.push_id((id, unix_time_ms)));
-        Ok(Undo::from_closure(move |state| {
-            if is_new {
-                (state.accounts).update_offers(account, |maps| maps.settled_ids.pop_id());
-            }
-        }))
-    }
-
-    pub(super) fn remove_offer_ids(
-        &mut self,
-        account: AccountId,
-        remove_ids: impl FnOnce(&mut SettledOfferIds) -> RemovalUndo,
-    ) -> Result<Undo, Refusal> {
-        self.require_account(account)?;
-        let undo = self.update_offers(account, |maps| remove_ids(&mut maps.settled_ids));
-        Ok(Undo::from_closure(move |state| {
-            (state.accounts).update_offers(account, |maps| maps.settled_ids.restore_ids(undo));
-        }))
-    }
 }

@@ -203,10 +203,6 @@ fn merge_offers(account_id: AccountId, resident: &mut Account, arriving: &Accoun
             .offers
             .update_maps(|maps| maps.made.insert(id, offer));
     }
-    let settled_ids = arriving.offers.get_settled_ids();
-    if settled_ids.count_ids() > 0 {
-        (resident.offers).update_maps(|maps| maps.settled_ids.merge_ids(settled_ids));
-    }
     refunds
 }
 

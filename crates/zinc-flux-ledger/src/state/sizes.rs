@@ -4,7 +4,6 @@ use crate::limits::STATE_ENTRY_OVERHEAD_BYTES;
 use crate::{Account, ApplicationState, AssetSelection, Assets, Offer};
 
 const AMOUNT_BYTES: usize = 12;
-const SETTLED_OFFER_BYTES: usize = 20;
 const PARCEL_HEADER_BYTES: usize = 32;
 pub(super) const MADE_OFFER_BYTES: usize = 32;
 pub(super) const MESSAGE_HEADER_BYTES: usize = 256;
@@ -51,8 +50,5 @@ pub(super) fn measure_account(account: &Account) -> usize {
 }
 
 pub(super) fn measure_parcel(account: &Account) -> usize {
-    PARCEL_HEADER_BYTES
-        + account.balances.len() * AMOUNT_BYTES
-        + account.offers.get_settled_ids().count_entries() * SETTLED_OFFER_BYTES
-        + measure_account(account)
+    PARCEL_HEADER_BYTES + account.balances.len() * AMOUNT_BYTES + measure_account(account)
 }

@@ -18,7 +18,7 @@ mod lanes;
 mod link_bounds;
 mod links;
 mod migration;
-mod offer_ids;
+mod offers;
 mod overdrafts;
 mod parcels;
 mod random_schedules;

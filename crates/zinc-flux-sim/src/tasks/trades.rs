@@ -13,8 +13,8 @@ use fastrand::Rng;
 use futures::future::join_all;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_ledger::{
-    Account, AccountId, AssetSelection, CommandOutcome, Location, OfferId, OfferTerms, Operation,
-    QuantityDefinition, QuantityId, Refusal, RegionId,
+    AcceptedTerms, Account, AccountId, AssetSelection, Assets, CommandOutcome, Location, OfferId,
+    OfferTerms, Operation, QuantityDefinition, QuantityId, Refusal, RegionId, StateEntry,
 };
 
 use super::account_client::RETRY_TIMEOUT;
@@ -22,6 +22,8 @@ use crate::FaultPath;
 use crate::simulation::Simulation;
 
 const TEMPORARY_ACCOUNT: AccountId = AccountId(u64::MAX);
+/// Offers reuse this many IDs, so a late acceptance can meet the terms of another offer.
+const OFFER_ID_COUNT: u64 = 4;
 const TRADERS: [AccountId; 3] = [
     AccountId(u64::MAX - 1),
     AccountId(u64::MAX - 2),
@@ -251,8 +253,19 @@ impl Market<'_> {
 
     /// Makes an offer, and lets its acceptance race with its cancellation or its expiry.
     async fn trade_assets(&self, account: AccountId, to_account: AccountId, rng: &mut Rng) {
-        let offer = OfferId(self.offer_count.replace(self.offer_count.get() + 1));
+        let offer = OfferId(self.offer_count.replace(self.offer_count.get() + 1) % OFFER_ID_COUNT);
         let [(amount, give), (price, take)] = [(); 2].map(|()| self.choose_assets(rng));
+        let item = StateEntry {
+            version: 0,
+            value: Default::default(),
+        };
+        let accepted_terms = AcceptedTerms {
+            give: Assets {
+                amounts: give.amounts.clone(),
+                entries: (give.entries.keys().map(|key| (key.clone(), item.clone()))).collect(),
+            },
+            take: take.clone(),
+        };
         let terms = Box::new(OfferTerms {
             give,
             take,
@@ -286,6 +299,7 @@ impl Market<'_> {
                 account: to_account,
                 from_account: account,
                 offer,
+                terms: accepted_terms.into(),
             };
             if !self.execute_operations(to_account, vec![accept]).await {
                 return self.simulation.mark_path(FaultPath::AcceptanceRefused);

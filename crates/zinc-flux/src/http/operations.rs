@@ -2,8 +2,8 @@
 
 use zinc_flux_api as api;
 use zinc_flux_ledger::{
-    AccountId, AssetSelection, Location, Notice, OfferId, OfferTerms, Operation, QuantityId,
-    RegionId,
+    AcceptedTerms, AccountId, AssetSelection, Assets, Location, Notice, OfferId, OfferTerms,
+    Operation, QuantityId, RegionId, StateEntry,
 };
 
 use super::problem::{ApiError, ApiResult};
@@ -127,7 +127,29 @@ pub(super) fn decode_operation(
             account,
             from_account,
             offer,
+            give: Some(ref give),
+            take: Some(ref take),
+            ref give_entries,
+            ref take_entries,
         } => Operation::AcceptOffer {
+            account: decode_account(account),
+            from_account: decode_account(from_account),
+            offer: OfferId(offer.0),
+            terms: Box::new(AcceptedTerms {
+                give: Assets {
+                    amounts: decode_assets(registry, give, &[])?.amounts,
+                    entries: give_entries.iter().map(decode_offered_entry).collect(),
+                },
+                take: decode_assets(registry, take, take_entries)?,
+            }),
+        },
+        // The region refuses it, unless it is the retry of a command from before the upgrade.
+        api::Operation::AcceptOffer {
+            account,
+            from_account,
+            offer,
+            ..
+        } => Operation::AcceptOfferWithoutTerms {
             account: decode_account(account),
             from_account: decode_account(from_account),
             offer: OfferId(offer.0),
@@ -140,6 +162,16 @@ pub(super) fn decode_operation(
             Operation::Notice(Notice::new(event, decode_account(account)).into())
         }
     })
+}
+
+fn decode_offered_entry((key, entry): (&String, &api::OfferedEntry)) -> (String, StateEntry) {
+    let (version, value) = (entry.version, entry.value.0.clone().into());
+    (key.clone(), StateEntry { version, value })
+}
+
+fn encode_offered_entry((key, entry): (String, StateEntry)) -> (String, api::OfferedEntry) {
+    let (version, value) = (entry.version, api::StateValue(entry.value.into()));
+    (key, api::OfferedEntry { version, value })
 }
 
 fn decode_assets(
@@ -301,10 +333,33 @@ pub(super) fn encode_operation(
             account,
             from_account,
             offer,
+            terms,
         } => api::Operation::AcceptOffer {
             account: encode_account(account),
             from_account: encode_account(from_account),
             offer: offer.0.into(),
+            give: Some(name_amounts(get_name, &terms.give.amounts)?),
+            take: Some(name_amounts(get_name, &terms.take.amounts)?),
+            take_entries: encode_selectors(&terms.take),
+            give_entries: terms
+                .give
+                .entries
+                .into_iter()
+                .map(encode_offered_entry)
+                .collect(),
+        },
+        Operation::AcceptOfferWithoutTerms {
+            account,
+            from_account,
+            offer,
+        } => api::Operation::AcceptOffer {
+            account: encode_account(account),
+            from_account: encode_account(from_account),
+            offer: offer.0.into(),
+            give: None,
+            take: None,
+            give_entries: Default::default(),
+            take_entries: Vec::new(),
         },
         Operation::CancelOffer { account, offer } => api::Operation::CancelOffer {
             account: encode_account(account),

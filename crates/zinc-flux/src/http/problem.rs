@@ -60,7 +60,7 @@ impl ApiError {
     }
 
     pub fn from_refusal(
-        status: StatusCode,
+        mut status: StatusCode,
         refusal: &Refusal,
         operation_index: Option<u16>,
     ) -> Self {
@@ -83,6 +83,11 @@ impl ApiError {
             Refusal::EntryExists { .. } => "entry_exists",
             Refusal::OfferNotFound { .. } => "offer_not_found",
             Refusal::OfferExists { .. } => "offer_exists",
+            Refusal::OfferTermsMismatch { .. } => "offer_terms_mismatch",
+            Refusal::OfferTermsMissing => {
+                status = StatusCode::BAD_REQUEST;
+                "offer_terms_missing"
+            }
             Refusal::AccountNotEmpty { .. } => "account_not_empty",
         };
         let mut error = Self::new(status, code, refusal);

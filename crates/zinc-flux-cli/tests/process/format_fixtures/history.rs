@@ -124,8 +124,10 @@ fn execute_trades(cluster: &Cluster, responses: &mut Responses) {
     let offers = json!([build_offer(1, 2, 1, 600), build_offer(1, 2, 2, 600)]);
     responses.record_command(api, 4, offers, 200);
     wait_for_offer_count(api, 2, "offers", 2);
-    let acceptance =
-        json!([{ "type": "accept_offer", "account": "2", "from_account": "1", "offer": "1" }]);
+    let acceptance = json!([{
+        "type": "accept_offer", "account": "2", "from_account": "1", "offer": "1",
+        "give": { "gold": "5" }, "take": { "gems": "3" },
+    }]);
     responses.record_command(api, 8, acceptance, 200);
     let cancellation = json!([{ "type": "cancel_offer", "account": "1", "offer": "2" }]);
     responses.record_command(api, 4, cancellation, 200);

@@ -134,8 +134,9 @@ fn submit_requests(cluster: &mut TestCluster, rng: &mut Rng, new_id: RegionId) {
             )
         });
         for (&account, contents) in state.iter().flat_map(RegionState::get_accounts) {
-            let operation = match contents.offers.get_received().keys().next() {
-                Some(&(from_account, offer)) if rng.bool() => Operation::AcceptOffer {
+            let operation = match contents.offers.get_received().iter().next() {
+                Some((&(from_account, offer), terms)) if rng.bool() => Operation::AcceptOffer {
+                    terms: terms.to_accepted_terms().into(),
                     account,
                     from_account,
                     offer,

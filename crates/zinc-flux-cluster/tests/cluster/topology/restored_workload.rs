@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use zinc_flux_ledger::{
-    AssetSelection, Command, CommandKey, Location, OfferId, OfferTerms, OperationOutput,
+    AcceptedTerms, AssetSelection, Assets, Command, CommandKey, Location, OfferId, OfferTerms,
+    OperationOutput,
 };
 
 use super::placements::start_world_with_separate_directory;
@@ -102,6 +103,10 @@ impl Model {
                     account: to_account,
                     from_account: account,
                     offer,
+                    terms: Box::new(AcceptedTerms {
+                        give: Assets::from_amount(ORE, amount),
+                        take: AssetSelection::from_amount(ORE, price),
+                    }),
                 };
                 self.open_offers.push((to_account, acceptance));
                 Operation::Offer {

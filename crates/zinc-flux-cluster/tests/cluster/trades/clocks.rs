@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, Request};
 
-use super::{ACCEPT, BUYER, OFFER_NOT_FOUND, SELLER, build_offer, build_put, build_source};
+use super::{
+    BUYER, OFFER_NOT_FOUND, SELLER, build_acceptance, build_offer, build_put, build_source,
+};
 use crate::harness::TestCluster;
 use crate::player::REGION_0;
 
@@ -39,7 +41,10 @@ fn one_of_two_clocks_that_is_ahead_expires_no_offer() {
         [Ok(None)]
     );
     restart_with_wrong_clock(&mut cluster, 7200);
-    assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [Ok(None)]);
+    assert_eq!(
+        cluster.execute_batch(REGION_0, vec![build_acceptance()]),
+        [Ok(None)]
+    );
 }
 
 #[test]
@@ -53,7 +58,10 @@ fn one_of_two_clocks_that_is_behind_shortens_no_new_offer() {
         );
         cluster.nodes[1].clock_offset_s = 0;
         cluster.run_for(Duration::from_secs(delay_s));
-        assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [expected]);
+        assert_eq!(
+            cluster.execute_batch(REGION_0, vec![build_acceptance()]),
+            [expected]
+        );
     }
 }
 
@@ -68,7 +76,10 @@ fn one_of_two_clocks_that_is_slightly_ahead_expires_no_offer() {
         );
         cluster.nodes[wrong_node].clock_offset_s = 4;
         cluster.run_for(Duration::from_secs(3));
-        assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [Ok(None)]);
+        assert_eq!(
+            cluster.execute_batch(REGION_0, vec![build_acceptance()]),
+            [Ok(None)]
+        );
     }
 }
 

@@ -92,7 +92,11 @@ fn a_merge_returns_the_second_copy_of_an_offer() {
             (105, 1)
         );
         cluster.assert_balanced(4);
-        cluster.apply_command(8, [ACCEPT]);
+        let mut acceptance = build_acceptance();
+        if let Operation::AcceptOffer { terms, .. } = &mut acceptance {
+            terms.give = Assets::from_amount(ORE, 5);
+        }
+        cluster.apply_command(8, [acceptance]);
         cluster.run_for(Duration::from_secs(1));
         assert_eq!(
             read_balance_and_offer_count(&mut cluster, 8, BUYER),

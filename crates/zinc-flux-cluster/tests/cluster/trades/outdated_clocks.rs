@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, Request};
 
-use super::{ACCEPT, BUYER, OFFER_NOT_FOUND, SELLER, build_offer, build_put, build_source};
+use super::{
+    BUYER, OFFER_NOT_FOUND, SELLER, build_acceptance, build_offer, build_put, build_source,
+};
 use crate::harness::TestCluster;
 use crate::player::REGION_0;
 
@@ -21,7 +23,7 @@ fn outdated_reading_and_one_wrong_clock_shorten_no_offer() {
         let leader = cluster.wait_for_leader(REGION_0) as usize;
         for (offset_s, operation) in [
             (clock_offset_s.min(0), build_offer(600)),
-            (clock_offset_s.max(0), ACCEPT),
+            (clock_offset_s.max(0), build_acceptance()),
         ] {
             cluster.nodes[leader].clock_offset_s = offset_s;
             cluster.run_for(Duration::from_secs(3));
@@ -62,7 +64,10 @@ fn two_outdated_readings_expire_no_offer() {
     cluster.start_node(1);
     assert_eq!(cluster.wait_for_leader(REGION_0), 0);
     cluster.run_for(Duration::from_secs(3));
-    assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [Ok(None)]);
+    assert_eq!(
+        cluster.execute_batch(REGION_0, vec![build_acceptance()]),
+        [Ok(None)]
+    );
 }
 
 #[test]
@@ -81,7 +86,7 @@ fn leader_that_starts_with_a_wrong_clock_extends_no_offer_after_a_peer_fails() {
         let outcomes = cluster.execute_batch(REGION_0, vec![build_offer(3)]);
         assert_eq!(outcomes, [Ok(None)]);
         cluster.run_for(Duration::from_secs(5));
-        let outcomes = cluster.execute_batch(REGION_0, vec![ACCEPT]);
+        let outcomes = cluster.execute_batch(REGION_0, vec![build_acceptance()]);
         assert_eq!(
             outcomes,
             [OFFER_NOT_FOUND],

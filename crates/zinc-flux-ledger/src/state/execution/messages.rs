@@ -218,11 +218,6 @@ impl Execution<'_> {
                     return Ok(());
                 }
                 self.emit_effect(Effect::SetMadeOffer(account, offer, None))?;
-                self.emit_effect(Effect::RetainOfferId(
-                    account,
-                    offer,
-                    self.get_unix_time_ms(),
-                ))?;
                 build_notice(outcome, Some(offer))
             }
             MessageKind::Offer {

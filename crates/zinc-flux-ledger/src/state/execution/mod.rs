@@ -153,11 +153,16 @@ impl<'a> Execution<'a> {
                 account,
                 from_account,
                 offer,
-            } => self.accept_offer(OfferKey {
-                account,
-                from_account,
-                offer,
-            })?,
+                ref terms,
+            } => {
+                let key = OfferKey {
+                    account,
+                    from_account,
+                    offer,
+                };
+                self.accept_offer(key, terms)?
+            }
+            Operation::AcceptOfferWithoutTerms { .. } => return Err(Refusal::OfferTermsMissing),
             Operation::CancelOffer { account, offer } => self.cancel_offer(account, offer)?,
             // No valid command has one.
             Operation::Notice(_) => {}

@@ -6,16 +6,15 @@
 use std::collections::BTreeMap;
 
 use super::Execution;
-use crate::limits::{MAX_OFFER_COUNT, MAX_SETTLED_OFFER_COUNT};
+use crate::limits::MAX_OFFER_COUNT;
 use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
-use crate::trade::SettledOfferIds;
 use crate::{
-    AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind, OfferId,
-    OfferTerms, Refusal, RegionId,
+    AcceptedTerms, AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind,
+    OfferId, OfferTerms, Refusal, RegionId,
 };
 
 impl Execution<'_> {
@@ -77,21 +76,6 @@ impl Execution<'_> {
         Ok(account.offers.get_made())
     }
 
-    fn get_settled_ids(&self, account: AccountId) -> Result<&SettledOfferIds, Refusal> {
-        Ok((self.state.accounts.require_account(account)?.offers).get_settled_ids())
-    }
-
-    /// Moves the expired IDs of `account`, and those beyond its limit, to its ranges of evicted IDs.
-    fn evict_settled_ids(&mut self, account: AccountId) -> Result<(), Refusal> {
-        let ids = self.get_settled_ids(account)?;
-        let excess_count = ids.count_ids().saturating_sub(MAX_SETTLED_OFFER_COUNT);
-        let evicted_count = excess_count.max(ids.count_expired_ids(self.get_earliest_time_ms()));
-        if evicted_count > 0 {
-            self.emit_effect(Effect::EvictOfferIds(account, evicted_count))?;
-        }
-        Ok(())
-    }
-
     pub(super) fn make_offer(
         &mut self,
         from_account: AccountId,
@@ -99,9 +83,8 @@ impl Execution<'_> {
         to_account: AccountId,
         terms: &OfferTerms,
     ) -> Result<(), Refusal> {
-        let offers = &self.state.accounts.require_account(from_account)?.offers;
-        let made_offers = offers.get_made();
-        if made_offers.contains_key(&offer) || offers.get_settled_ids().contains_id(offer) {
+        let made_offers = self.get_made_offers(from_account)?;
+        if made_offers.contains_key(&offer) {
             return Err(Refusal::OfferExists {
                 from_account,
                 offer,
@@ -112,7 +95,6 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
-        self.evict_settled_ids(from_account)?;
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
@@ -142,17 +124,22 @@ impl Execution<'_> {
         })
     }
 
-    pub(super) fn accept_offer(&mut self, key: OfferKey) -> Result<(), Refusal> {
+    pub(super) fn accept_offer(
+        &mut self,
+        key: OfferKey,
+        terms: &AcceptedTerms,
+    ) -> Result<(), Refusal> {
         let offer = self.state.accounts.find_offer(key)?.clone();
         if offer.expiry_unix_ms <= self.get_earliest_time_ms() {
-            let OfferKey {
-                from_account,
-                offer,
-                ..
-            } = key;
             return Err(Refusal::OfferNotFound {
-                from_account,
-                offer,
+                from_account: key.from_account,
+                offer: key.offer,
+            });
+        }
+        if !offer.has_terms(terms) {
+            return Err(Refusal::OfferTermsMismatch {
+                from_account: key.from_account,
+                offer: key.offer,
             });
         }
         let price = self.debit_assets(key.account, &offer.take)?;

@@ -300,8 +300,17 @@ async fn trades_between_regions_with_the_documented_json() {
             detail,
         );
     }
-    let accept =
+    let mut accept =
         json!({"type": "accept_offer", "account": "2", "from_account": "42", "offer": "9"});
+    for (field, status, detail) in [
+        ("give", 400, "requires give and take"),
+        ("take", 400, "requires give and take"),
+        ("give_entries", 409, "has other terms"),
+    ] {
+        let response = cluster.post_new_command(json!([accept])).await;
+        assert_problem(&response, status, detail);
+        accept[field] = listed[field].clone();
+    }
     let operations = json!([
         accept,
         build_transfer("42", json!([{"key": "sword"}])),
