@@ -10,8 +10,8 @@ use bytes::Bytes;
 
 use crate::{BlobId, BlobReference};
 
-/// The largest blob. One blob is one message between nodes, so 64 to 512 KiB work best.
-pub const MAX_BLOB_BYTES: usize = 4 << 20;
+/// The largest blob. A receiver holds a whole blob in memory, so 64 to 512 KiB work best.
+pub const MAX_BLOB_BYTES: usize = u32::MAX as usize;
 
 /// A blob whose contents cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

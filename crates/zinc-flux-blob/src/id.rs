@@ -8,8 +8,6 @@ use std::fmt;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_BLOB_BYTES;
-
 /// The first 128 bits of the BLAKE3 hash of a blob's contents.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlobId([u8; 16]);
@@ -53,14 +51,13 @@ impl BlobReference {
         output.put_u32_le(self.size_bytes);
     }
 
-    /// Decodes consecutive references. Returns `None` if one is incomplete or exceeds [`MAX_BLOB_BYTES`].
+    /// Decodes consecutive references. Returns `None` if one is incomplete.
     pub fn decode_list(input: &[u8]) -> Option<Vec<Self>> {
         let decode_reference = |encoding: &[u8]| {
             let (id, mut size) = encoding.split_first_chunk()?;
-            let size_bytes = size.try_get_u32_le().ok()?;
-            (size_bytes as usize <= MAX_BLOB_BYTES).then_some(Self {
+            Some(Self {
                 id: BlobId(*id),
-                size_bytes,
+                size_bytes: size.try_get_u32_le().ok()?,
             })
         };
         (input.chunks(Self::ENCODED_BYTES).map(decode_reference)).collect()

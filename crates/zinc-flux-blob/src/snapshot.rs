@@ -15,7 +15,8 @@ const MANIFEST_TAG: u8 = 0xFF;
 /// An encoded state.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
-    /// Refers to each blob by its index in `blobs`. To be packed, it must not start with 0xFF.
+    /// Refers to each blob by its index in `blobs`. To be packed, it must not start with 0xFF. It is
+    /// empty only after [`move_data_to_blob`](Self::move_data_to_blob).
     pub data: Bytes,
     /// The parts that are stored and sent only if their receiver lacks them.
     pub blobs: Vec<Blob>,
@@ -116,6 +117,30 @@ impl Snapshot {
         self.data.len() + self.blobs.iter().map(Blob::len).sum::<usize>()
     }
 
+    /// Makes the data the last blob, so that it is stored and sent in parts like the others.
+    pub fn move_data_to_blob(&mut self) {
+        self.blobs.push(Blob::new(std::mem::take(&mut self.data)));
+    }
+
+    /// Returns the blob that holds the data, if one does.
+    pub fn get_data_blob(&self) -> Option<&Blob> {
+        self.blobs.last().filter(|_| self.data.is_empty())
+    }
+
+    /// Returns the size of the data, also if a blob holds it.
+    pub fn count_data_bytes(&self) -> usize {
+        self.get_data_blob().map_or(self.data.len(), Blob::len)
+    }
+
+    /// Reverses [`move_data_to_blob`](Self::move_data_to_blob), if it was called. It reads that blob.
+    pub fn load_data(mut self) -> Result<Self, BlobError> {
+        if let Some(blob) = self.get_data_blob() {
+            self.data = blob.read()?;
+            self.blobs.pop();
+        }
+        Ok(self)
+    }
+
     /// Returns whether `packed` is the packed form of a snapshot with blobs.
     pub fn has_packed_blobs(packed: &[u8]) -> bool {
         packed.first() == Some(&MANIFEST_TAG)
@@ -158,6 +183,9 @@ impl Snapshot {
             return Ok(packed.into());
         }
         let manifest = Manifest::decode(&mut packed)?;
+        if manifest.references.is_empty() {
+            return Err(ManifestError::Malformed);
+        }
         let (expected_bytes, actual_bytes) = (manifest.count_blob_bytes(), packed.len() as u64);
         if expected_bytes != actual_bytes {
             return Err(ManifestError::SizeMismatch {

@@ -104,7 +104,7 @@ impl Disk {
     }
 
     pub fn write_snapshot(&mut self, group: GroupId, snapshot: GroupSnapshot) {
-        self.count_write(snapshot.data.len());
+        self.count_write(snapshot.state.data.len());
         self.wal.install_snapshot(group.0, snapshot);
     }
 

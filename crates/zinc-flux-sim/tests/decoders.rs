@@ -66,6 +66,11 @@ fn recovered_logs_are_contiguous() {
 }
 
 #[test]
+fn decoded_blobs_are_complete() {
+    check_target(fuzz::fuzz_blobs);
+}
+
+#[test]
 fn accepted_stream_messages_round_trip() {
     check_target(fuzz::fuzz_stream);
 }

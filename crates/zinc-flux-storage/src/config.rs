@@ -23,6 +23,10 @@ pub struct StorageConfig {
     pub max_segment_bytes: u64,
     /// Checkpoint data per batch. A batch with more other data than this carries that much.
     pub checkpoint_chunk_bytes: usize,
+    /// The size at which a file of the blob store is full.
+    pub max_pack_bytes: u64,
+    /// The unused bytes that the blob store tolerates, besides half of its live bytes.
+    pub min_garbage_bytes: u64,
 }
 
 impl StorageConfig {
@@ -38,6 +42,8 @@ impl StorageConfig {
             min_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,
             checkpoint_chunk_bytes: 128 << 10,
+            max_pack_bytes: 32 << 20,
+            min_garbage_bytes: 32 << 20,
         }
     }
 }

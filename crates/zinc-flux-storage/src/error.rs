@@ -37,16 +37,18 @@ pub(crate) fn is_out_of_descriptors(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
 }
 
-/// Reads a file. The inner error is damage of the file. The outer one is a missing permission or
-/// resource of this process, which is no reason to give up the log.
+/// Whether `error` is a missing permission or resource of this process, and so no damage of a file.
+pub(crate) fn is_process_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{OutOfMemory, PermissionDenied};
+    matches!(error.kind(), PermissionDenied | OutOfMemory) || is_out_of_descriptors(error)
+}
+
+/// Reads a file. The inner error is damage of the file. The outer one is a [process
+/// error](is_process_error), which is no reason to give up the log.
 pub(crate) fn read_stored_file(
     file_system: &dyn FileSystem,
     name: &str,
 ) -> Result<Result<Vec<u8>, Corruption>, IoError> {
-    use io::ErrorKind::{OutOfMemory, PermissionDenied};
-    let is_process_error = |error: &io::Error| {
-        matches!(error.kind(), PermissionDenied | OutOfMemory) || is_out_of_descriptors(error)
-    };
     match file_system.read_file(name) {
         Err(error) if !is_process_error(&error) => Ok(Err(Corruption::UnreadableFile {
             file_name: name.to_owned(),
@@ -88,6 +90,9 @@ pub enum Corruption {
     /// A group's entries do not follow its snapshot.
     #[error("the entries of group {group} do not follow a snapshot")]
     IncompleteGroup { group: u32 },
+    /// A pack file is missing, truncated or has a damaged index.
+    #[error("the snapshot of group {group} names a blob that no pack file holds")]
+    MissingBlob { group: u32 },
 }
 
 /// Why a data directory cannot be opened.

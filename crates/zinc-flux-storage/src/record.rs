@@ -3,6 +3,7 @@
 //! Invariant: decoding borrows from its input and neither panics nor allocates.
 
 use bytes::{Buf, BufMut};
+use zinc_flux_blob::BlobReference;
 
 const ENTRY: u8 = 1;
 const COMMIT_INDEX: u8 = 2;
@@ -11,6 +12,7 @@ const NODE_VALUE: u8 = 4;
 const CLEAR_LOG: u8 = 5;
 const SNAPSHOT_START: u8 = 6;
 const SNAPSHOT_CHUNK: u8 = 7;
+const SNAPSHOT_BLOBS: u8 = 8;
 
 /// One change to the group or node value that its key names.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +35,8 @@ pub(crate) enum Record<'a> {
         header: &'a [u8],
     },
     SnapshotChunk(&'a [u8]),
+    /// The encoded references of the snapshot that has just started, if it has blobs.
+    SnapshotBlobs(&'a [u8]),
 }
 
 impl<'a> Record<'a> {
@@ -45,6 +49,7 @@ impl<'a> Record<'a> {
             Self::ClearLog => CLEAR_LOG,
             Self::SnapshotStart { .. } => SNAPSHOT_START,
             Self::SnapshotChunk(_) => SNAPSHOT_CHUNK,
+            Self::SnapshotBlobs(_) => SNAPSHOT_BLOBS,
         });
         output.put_u32_le(key);
         match self {
@@ -60,9 +65,10 @@ impl<'a> Record<'a> {
                 encode_bytes(data, output);
             }
             Self::CommitIndex(index) => output.put_u64_le(index),
-            Self::Metadata(data) | Self::NodeValue(data) | Self::SnapshotChunk(data) => {
-                encode_bytes(data, output)
-            }
+            Self::Metadata(data)
+            | Self::NodeValue(data)
+            | Self::SnapshotChunk(data)
+            | Self::SnapshotBlobs(data) => encode_bytes(data, output),
             Self::ClearLog => {}
             Self::SnapshotStart {
                 term,
@@ -100,6 +106,10 @@ impl<'a> Record<'a> {
                 header: decode_bytes(input)?,
             },
             SNAPSHOT_CHUNK => Self::SnapshotChunk(decode_bytes(input)?),
+            SNAPSHOT_BLOBS => Self::SnapshotBlobs(
+                decode_bytes(input)
+                    .filter(|table| table.len().is_multiple_of(BlobReference::ENCODED_BYTES))?,
+            ),
             _ => return None,
         };
         Some((key, record))

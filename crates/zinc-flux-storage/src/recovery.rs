@@ -5,7 +5,7 @@
 //! damaged last batch from a torn one. Without it, the damage has the same effect as an old disk.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use crate::batch::{BatchHeader, HEADER_BYTES, LogEnd};
 use crate::end_file::{END_FILE, EndSlots};
@@ -15,8 +15,8 @@ use crate::replay::Replay;
 use crate::wal::LiveRecords;
 use crate::writer::{Segment, SegmentLayout, format_segment_name, parse_segment_name};
 use crate::{
-    Corruption, FileSystem, IoError, OpenError, Recovered, SECTOR_BYTES, StorageConfig, Wal,
-    WalWriter,
+    BlobStore, Corruption, FileSystem, IoError, OpenError, Recovered, SECTOR_BYTES, StorageConfig,
+    Wal, WalWriter,
 };
 
 const QUARANTINE_PREFIX: &str = "corrupt-";
@@ -35,6 +35,7 @@ pub fn open(
         }
         result => result.with_operation("lock", DATA_DIRECTORY)?,
     };
+    let directory_lock = Arc::new(Mutex::new(directory_lock));
     let names = file_system
         .list_files()
         .with_operation("list", DATA_DIRECTORY)?;
@@ -57,7 +58,16 @@ pub fn open(
     let corruption = (index.read_error.clone())
         .or(result.as_ref().err().cloned())
         .or(end_slots.clone().err());
-    let (mut recovered, live) = replay.finish(corruption);
+    let store_lock = Arc::downgrade(&directory_lock);
+    let mut blob_store = BlobStore::open(file_system.clone(), &config, &names, store_lock)?;
+    let directory_lock = Box::new(directory_lock);
+    let (mut recovered, live) =
+        replay.finish(corruption, |reference| blob_store.find_blob(reference));
+    if let Some(&group) = recovered.groups_with_missing_blobs.first()
+        && config.refuse_corruption
+    {
+        (recovered.corruption).get_or_insert(Corruption::MissingBlob { group });
+    }
     if format_version.is_none() {
         recovered.corruption.get_or_insert(Corruption::Identity);
     }
@@ -76,7 +86,12 @@ pub fn open(
             layout,
             directory_lock,
         )?;
-        return Ok((Wal::new(config, live, &writer), writer, recovered));
+        blob_store.enable_writes(&names, writer.get_sector_bytes())?;
+        let mut wal = Wal::new(config, live, &writer, blob_store);
+        for &group in &recovered.groups_with_missing_blobs {
+            wal.clear_log(group);
+        }
+        return Ok((wal, writer, recovered));
     };
     if config.refuse_corruption {
         return Err(OpenError::Corrupt(corruption.clone()));
@@ -90,7 +105,8 @@ pub fn open(
         SegmentLayout::default(),
         directory_lock,
     )?;
-    let mut wal = Wal::new(config, LiveRecords::default(), &writer);
+    blob_store.enable_writes(&names, writer.get_sector_bytes())?;
+    let mut wal = Wal::new(config, LiveRecords::default(), &writer, blob_store);
     if let Some(mut batch) = wal.encode_initial_batch(&recovered) {
         writer.write_batch(&mut batch)?;
         wal.handle_batch_synced(batch);

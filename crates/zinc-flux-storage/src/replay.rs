@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use zinc_flux_blob::{Blob, BlobReference};
 use zinc_flux_prefetch::RecordArena;
 
 use crate::record::Record;
-use crate::wal::{GroupLog, LiveRecords, StoredValue};
+use crate::wal::{GroupLog, LiveRecords, StoredValue, measure_snapshot};
 use crate::{Corruption, GroupSnapshot, LogEntry, Recovered, RecoveredGroup};
 
 /// The sizes of the buffers that hold a group's entries, before and after it has filled a large one.
@@ -42,6 +43,7 @@ impl EntryArena {
 struct PartialSnapshot {
     snapshot: GroupSnapshot,
     data: Vec<u8>,
+    references: Vec<BlobReference>,
     expected_bytes: u64,
     position: u64,
 }
@@ -49,6 +51,8 @@ struct PartialSnapshot {
 #[derive(Default)]
 struct GroupReplay {
     state: RecoveredGroup,
+    /// The blobs of the snapshot in `state`.
+    references: Vec<BlobReference>,
     metadata_position: u64,
     base_position: Option<u64>,
     partial_snapshot: Option<PartialSnapshot>,
@@ -78,6 +82,7 @@ impl GroupReplay {
             ..Default::default()
         };
         (self.base_position, self.partial_snapshot, self.was_cleared) = (None, None, true);
+        self.references.clear();
     }
 
     fn append_chunk(&mut self, chunk: &[u8]) {
@@ -99,10 +104,25 @@ impl GroupReplay {
             .entries
             .retain(|entry| entry.index > partial.snapshot.index);
         self.state.snapshot = Some(GroupSnapshot {
-            data: partial.data.into(),
+            state: Bytes::from(partial.data).into(),
             ..partial.snapshot
         });
+        self.references = partial.references;
         self.base_position = Some(partial.position);
+    }
+
+    /// Gives the snapshot its blobs. If one is missing, it clears the log and returns false.
+    fn resolve_blobs(&mut self, find_blob: impl Fn(BlobReference) -> Option<Blob>) -> bool {
+        let blobs = self.references.iter().copied().map(find_blob).collect();
+        match (blobs, &mut self.state.snapshot) {
+            (Some(blobs), Some(snapshot)) => snapshot.state.blobs = blobs,
+            (Some(_), None) => {}
+            (None, _) => {
+                self.clear_log();
+                return false;
+            }
+        }
+        true
     }
 
     /// Returns `None` if the entries do not follow the snapshot.
@@ -118,6 +138,7 @@ impl GroupReplay {
         }
         let last_index = snapshot_index + state.entries.len() as u64;
         state.commit_index = state.commit_index.clamp(snapshot_index, last_index);
+        let snapshot = state.snapshot.as_ref().map(|snapshot| &snapshot.state);
         let log = GroupLog {
             metadata: state.metadata.clone().map(|value| StoredValue {
                 value,
@@ -125,10 +146,9 @@ impl GroupReplay {
             }),
             base_position: self.base_position,
             snapshot_index,
-            snapshot_bytes: state
-                .snapshot
-                .as_ref()
-                .map_or(0, |snapshot| snapshot.data.len()),
+            snapshot_bytes: snapshot.map_or(0, measure_snapshot),
+            blobs: snapshot.map_or_else(Vec::new, |snapshot| snapshot.blobs.clone()),
+            new_blob_bytes: 0,
             last_index,
             commit_index: state.commit_index,
             is_commit_index_dirty: false,
@@ -209,19 +229,30 @@ impl Replay {
                         term,
                         index,
                         header,
-                        data: Bytes::new(),
+                        ..GroupSnapshot::default()
                     },
                     data: Vec::new(),
+                    references: Vec::new(),
                     expected_bytes: data_bytes,
                     position,
                 });
             }
             Record::SnapshotChunk(chunk) => self.get_group(key).append_chunk(chunk),
+            Record::SnapshotBlobs(table) => {
+                if let Some(partial) = &mut self.get_group(key).partial_snapshot {
+                    partial.references = (BlobReference::decode_list(table))
+                        .expect("`Record::decode` checks the length");
+                }
+            }
         }
     }
 
     /// Returns the state and the positions of its records. `corruption` is what ended the replay.
-    pub fn finish(self, corruption: Option<Corruption>) -> (Recovered, LiveRecords) {
+    pub fn finish(
+        self,
+        corruption: Option<Corruption>,
+        find_blob: impl Fn(BlobReference) -> Option<Blob>,
+    ) -> (Recovered, LiveRecords) {
         let is_truncated = corruption.is_some();
         let node_values = self
             .node_values
@@ -229,15 +260,18 @@ impl Replay {
             .map(|(&key, stored)| (key, stored.value.clone()))
             .collect();
         let mut recovered = Recovered {
-            groups: BTreeMap::new(),
             node_values,
             corruption,
+            ..Default::default()
         };
         let mut live = LiveRecords {
             node_values: self.node_values,
             ..Default::default()
         };
-        for (key, group) in self.groups {
+        for (key, mut group) in self.groups {
+            if !group.resolve_blobs(&find_blob) {
+                recovered.groups_with_missing_blobs.push(key);
+            }
             let has_metadata = group.state.metadata.is_some();
             let has_log = group.base_position.is_some();
             // After truncation, a part that was not seen may have been recycled, not absent.
@@ -265,7 +299,7 @@ impl Replay {
 pub fn decode_batch_payload(payload: &[u8]) -> Recovered {
     let mut replay = Replay::default();
     let corruption = replay.apply_batch(0, payload).err();
-    replay.finish(corruption).0
+    replay.finish(corruption, |_| None).0
 }
 
 #[cfg(test)]

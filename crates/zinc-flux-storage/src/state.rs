@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use zinc_flux_blob::Snapshot;
 
 use crate::Corruption;
 
@@ -28,8 +29,8 @@ pub struct GroupSnapshot {
     pub index: u64,
     /// Small caller-defined data, such as the membership.
     pub header: Bytes,
-    /// Encoded state machine.
-    pub data: Bytes,
+    /// Encoded state machine. Its blobs must be durable in the log's [`BlobStore`](crate::BlobStore).
+    pub state: Snapshot,
 }
 
 /// The durable state of one group.
@@ -54,4 +55,6 @@ pub struct Recovered {
     pub node_values: BTreeMap<u32, Bytes>,
     /// Set if the log was corrupt. Each group is then either absent or in an earlier state.
     pub corruption: Option<Corruption>,
+    /// The groups whose snapshot and entries were discarded, because a blob was missing.
+    pub groups_with_missing_blobs: Vec<u32>,
 }

@@ -2,17 +2,20 @@
 //!
 //! Invariant: replay from `first_live_position` reproduces every group's metadata, snapshot and
 //! entries, and every node value. The position advances only past records that were superseded.
+//! A snapshot keeps its blobs until the batch that supersedes it is synced.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zinc_flux_blob::{Blob, BlobReference, Snapshot};
 
 use crate::batch::{BatchHeader, HEADER_BYTES};
 use crate::file_system::AlignedBuffer;
 use crate::record::Record;
 use crate::{
-    GroupSnapshot, LogEntry, Recovered, SECTOR_BYTES, StorageConfig, WalWriter, WriteBatch,
+    BlobStore, GroupSnapshot, LogEntry, Recovered, SECTOR_BYTES, StorageConfig, WalWriter,
+    WriteBatch,
 };
 
 /// A larger batch buffer is freed after use, so that one burst does not pin memory.
@@ -23,6 +26,13 @@ const SMALL_BUFFER_BYTES: usize = 512 << 10;
 const MAX_SMALL_BATCH_COUNT: u32 = 4096;
 /// Number of compaction scans while the log grows by its size limit.
 const COMPACTION_SCANS_PER_CYCLE: u64 = 16;
+/// The most that the blobs which checkpoints write add to the size limit. It bounds a restart's replay.
+const MAX_BLOB_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+/// Returns the bytes that every checkpoint of `snapshot` writes again.
+pub(crate) fn measure_snapshot(snapshot: &Snapshot) -> usize {
+    snapshot.count_data_bytes() + snapshot.blobs.len() * BlobReference::ENCODED_BYTES
+}
 
 /// A latest-wins value and the position of the batch that holds it.
 pub(crate) struct StoredValue {
@@ -38,6 +48,10 @@ pub(crate) struct GroupLog {
     /// Index of the latest snapshot, complete or not.
     pub snapshot_index: u64,
     pub snapshot_bytes: usize,
+    /// The blobs of the latest complete snapshot.
+    pub blobs: Vec<Blob>,
+    /// The size of the blobs that the latest checkpoint added to the store, besides its data.
+    pub new_blob_bytes: u64,
     pub last_index: u64,
     pub commit_index: u64,
     pub is_commit_index_dirty: bool,
@@ -60,6 +74,7 @@ struct PendingCheckpoint {
     group: u32,
     start_position: u64,
     remaining_data: Bytes,
+    blobs: Vec<Blob>,
 }
 
 /// Counters since the log was opened.
@@ -102,10 +117,20 @@ pub struct Wal {
     requested_checkpoint_bytes: usize,
     pending_checkpoints: VecDeque<PendingCheckpoint>,
     statistics: WalStatistics,
+    blob_store: BlobStore,
+    /// The blobs of the snapshots that the open batch supersedes.
+    superseded_blobs: Vec<Vec<Blob>>,
+    /// The same for the batch in flight.
+    in_flight_superseded_blobs: Vec<Vec<Blob>>,
 }
 
 impl Wal {
-    pub(crate) fn new(config: StorageConfig, live: LiveRecords, writer: &WalWriter) -> Self {
+    pub(crate) fn new(
+        config: StorageConfig,
+        live: LiveRecords,
+        writer: &WalWriter,
+        blob_store: BlobStore,
+    ) -> Self {
         Self {
             config,
             format_version: writer.format_version,
@@ -127,6 +152,9 @@ impl Wal {
             requested_checkpoint_bytes: 0,
             pending_checkpoints: VecDeque::new(),
             statistics: WalStatistics::default(),
+            blob_store,
+            superseded_blobs: Vec::new(),
+            in_flight_superseded_blobs: Vec::new(),
         }
     }
 
@@ -223,7 +251,8 @@ impl Wal {
         let log = self.start_snapshot(group, &snapshot);
         log.base_position = Some(position);
         log.last_index = snapshot.index;
-        Record::SnapshotChunk(&snapshot.data).encode(group, self.buffer.get_appender());
+        log.blobs = snapshot.state.blobs;
+        Record::SnapshotChunk(&snapshot.state.data).encode(group, self.buffer.get_appender());
     }
 
     /// Compacts the group's log. `tail`, all entries after the snapshot, is rewritten in the open
@@ -251,14 +280,40 @@ impl Wal {
         self.pending_checkpoints.push_back(PendingCheckpoint {
             group,
             start_position: self.open_position,
-            remaining_data: snapshot.data,
+            remaining_data: snapshot.state.data,
+            blobs: snapshot.state.blobs,
         });
+    }
+
+    /// Records the size of the blobs that a checkpoint of `group` wrote. The log may grow with it.
+    pub fn set_new_blob_bytes(&mut self, group: u32, size_bytes: u64) {
+        if let Some(log) = self.live.groups.get_mut(&group) {
+            log.new_blob_bytes = size_bytes;
+        }
+    }
+
+    /// Returns the store for the blobs of this log's snapshots.
+    pub fn get_blob_store(&self) -> &BlobStore {
+        &self.blob_store
+    }
+
+    /// Returns the groups whose logged snapshot has a damaged blob, in ascending order.
+    pub fn list_damaged_groups(&self) -> Vec<u32> {
+        let groups = (self.live.groups.iter()).filter(|(_, log)| {
+            log.blobs
+                .iter()
+                .any(|blob| self.blob_store.is_damaged(blob))
+        });
+        let mut groups = Vec::from_iter(groups.map(|(&group, _)| group));
+        groups.sort_unstable();
+        groups
     }
 
     /// Discards the group's snapshot and entries, and keeps its metadata.
     pub fn clear_log(&mut self, group: u32) {
         self.cancel_checkpoint(group);
         let log = self.live.groups.entry(group).or_default();
+        self.superseded_blobs.push(std::mem::take(&mut log.blobs));
         *log = GroupLog {
             metadata: log.metadata.take(),
             ..GroupLog::default()
@@ -348,6 +403,7 @@ impl Wal {
         self.open_batch_number += 1;
         self.open_position = header.get_end().position;
         self.requested_checkpoint_bytes = 0;
+        self.in_flight_superseded_blobs = std::mem::take(&mut self.superseded_blobs);
         let buffer = std::mem::replace(&mut self.buffer, next_buffer);
         Some(WriteBatch {
             number,
@@ -367,6 +423,7 @@ impl Wal {
     pub fn handle_batch_synced(&mut self, batch: WriteBatch) {
         assert!(batch.is_durable, "batch {} was not written", batch.number);
         self.durable_format_version = batch.format_version;
+        self.in_flight_superseded_blobs.clear();
         self.statistics.sync_count += 1;
         self.statistics.written_bytes += batch.get_byte_count() as u64;
         self.statistics.preallocated_bytes += batch.preallocated_bytes;
@@ -419,17 +476,22 @@ impl Wal {
             term,
             index,
             ref header,
-            ref data,
+            ref state,
         } = *snapshot;
         Record::SnapshotStart {
             term,
             index,
-            data_bytes: data.len() as u64,
+            data_bytes: state.data.len() as u64,
             header,
         }
         .encode(group, self.buffer.get_appender());
+        if !state.blobs.is_empty() {
+            let mut table = Vec::new();
+            (state.blobs.iter()).for_each(|blob| blob.get_reference().encode(&mut table));
+            Record::SnapshotBlobs(&table).encode(group, self.buffer.get_appender());
+        }
         let log = self.live.groups.entry(group).or_default();
-        (log.snapshot_index, log.snapshot_bytes) = (index, data.len());
+        (log.snapshot_index, log.snapshot_bytes) = (index, measure_snapshot(state));
         log
     }
 
@@ -461,6 +523,8 @@ impl Wal {
             if checkpoint.remaining_data.is_empty() {
                 let log = self.live.groups.entry(checkpoint.group).or_default();
                 log.base_position = Some(checkpoint.start_position);
+                let blobs = std::mem::take(&mut checkpoint.blobs);
+                (self.superseded_blobs).push(std::mem::replace(&mut log.blobs, blobs));
                 self.statistics.checkpoint_count += 1;
                 self.pending_checkpoints.pop_front();
             }
@@ -479,9 +543,16 @@ impl Wal {
             .values()
             .map(|stored| stored.value.len());
         let state_bytes = group_bytes.chain(value_bytes).sum::<usize>() as u64;
-        self.config
-            .wal_max_bytes
-            .max(state_bytes.saturating_mul(self.config.snapshot_size_multiple.max(2)))
+        let new_blob_bytes: u64 = (self.live.groups.values())
+            .map(|log| log.new_blob_bytes)
+            .sum();
+        let multiple = self.config.snapshot_size_multiple.max(2);
+        let blob_allowance =
+            (new_blob_bytes.saturating_mul(multiple)).min(MAX_BLOB_ALLOWANCE_BYTES);
+        (state_bytes
+            .saturating_mul(multiple)
+            .saturating_add(blob_allowance))
+        .max(self.config.wal_max_bytes)
     }
 
     /// Rewrites the values and requests the checkpoints that are older than the size limit, and

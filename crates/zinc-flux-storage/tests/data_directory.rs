@@ -38,7 +38,7 @@ fn create_snapshot(index: u64) -> GroupSnapshot {
         term: 1,
         index,
         header: Bytes::new(),
-        data: vec![index as u8; 10_000].into(),
+        state: Bytes::from(vec![index as u8; 10_000]).into(),
     }
 }
 
@@ -181,7 +181,7 @@ fn file_sizes_follow_the_size_limit_without_recreating_segments() {
             }
             while let Some(group) = wal.poll_checkpoint_request() {
                 let snapshot = GroupSnapshot {
-                    data: vec![2; SNAPSHOT_BYTES].into(),
+                    state: Bytes::from(vec![2; SNAPSHOT_BYTES]).into(),
                     ..create_snapshot(index)
                 };
                 wal.begin_checkpoint(group, snapshot, &[]);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use rustix::io::Errno;
-use zinc_flux::storage::{FileSystem, RealFileSystem, SECTOR_BYTES, WritableFile};
+use zinc_flux::storage::{FileSystem, ReadableFile, RealFileSystem, SECTOR_BYTES, WritableFile};
 use zinc_flux_workload::Plan;
 use zinc_flux_workload::file::FaultKind;
 
@@ -91,6 +91,10 @@ impl FileSystem for FaultyDisk {
             buffered_writes: Vec::new(),
             is_sync_delayed: false,
         }))
+    }
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn ReadableFile>> {
+        self.file_system.open_reader(name)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

@@ -90,12 +90,12 @@ impl Snapshotter {
             term,
             index,
             header: encode_value(&request.membership),
-            data,
+            state: data.into(),
         };
-        if snapshot.data.len() > MAX_SNAPSHOT_BYTES {
+        if snapshot.state.data.len() > MAX_SNAPSHOT_BYTES {
             tracing::error!(
                 group = consensus.group.0,
-                size_bytes = snapshot.data.len(),
+                size_bytes = snapshot.state.data.len(),
                 "the snapshot exceeds {MAX_SNAPSHOT_BYTES} bytes, so no follower can receive it"
             );
         } else if let Some(followers) = followers {
@@ -142,7 +142,7 @@ fn send_snapshot(
     request: &SnapshotRequest,
     snapshot: &GroupSnapshot,
 ) {
-    let outgoing = build_snapshot(request.id, &request.membership, snapshot.data.clone());
+    let outgoing = build_snapshot(request.id, &request.membership, snapshot.state.data.clone());
     consensus.raft.mut_store().outgoing_snapshot = Some(outgoing);
     let message_count = consensus.raft.msgs.len();
     followers.send_snapshot(context, consensus, |replica| {
@@ -152,7 +152,7 @@ fn send_snapshot(
         message.context = snapshot.header.clone();
     }
     consensus.raft.mut_store().outgoing_snapshot = None;
-    if snapshot.data.len() > context.config.max_whole_snapshot_bytes {
+    if snapshot.state.data.len() > context.config.max_whole_snapshot_bytes {
         for message in consensus.raft.msgs.split_off(message_count) {
             followers.start_chunked_transfer(context, consensus, message);
         }

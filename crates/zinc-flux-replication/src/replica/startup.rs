@@ -94,8 +94,9 @@ impl InitialState {
     ) -> Result<Self, MessageError> {
         let mut membership = decode_membership(&snapshot.header)?;
         let GroupSnapshot {
-            term, index, data, ..
+            term, index, state, ..
         } = snapshot;
+        let data = state.data;
         let mut log = MemoryLog::new(LogId { term, index }, data.len());
         (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
         let mut applied_index = index;

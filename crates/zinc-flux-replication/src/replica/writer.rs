@@ -212,7 +212,7 @@ pub(super) fn install_snapshot(
         term,
         index,
         header: encode_value(&consensus.membership),
-        data: data.clone(),
+        state: data.clone().into(),
     };
     context.disk.write_snapshot(group, snapshot);
     (context.events).push_back(GroupEvent::StateLoaded { group, index, data });

@@ -10,12 +10,13 @@ mod stream;
 
 use std::time::Duration;
 
+use zinc_flux_blob::Snapshot;
 use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState};
-use zinc_flux_storage::decode_batch_payload;
+use zinc_flux_storage::{decode_batch_payload, decode_pack};
 
 pub use packets::{fuzz_message, fuzz_packet};
 pub use salvage::fuzz_salvage;
-use samples::{LEDGER_SAMPLES, LOG_SAMPLE};
+use samples::{BLOB_SAMPLES, LEDGER_SAMPLES, LOG_SAMPLE};
 pub use stream::fuzz_stream;
 
 /// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
@@ -89,6 +90,23 @@ pub fn fuzz_snapshot(input: &[u8]) {
             RegionState::decode_snapshot(&snapshot).map(|state| state.encode_snapshot()),
             Ok(snapshot)
         );
+    }
+}
+
+/// Decodes a packed snapshot and a pack file. The former must survive packing, and no blob of the latter may be short.
+pub fn fuzz_blobs(input: &[u8]) {
+    let [packed, pack_file] = BLOB_SAMPLES
+        .each_ref()
+        .map(|sample| apply_edits(sample, input));
+    if let Ok(snapshot) = Snapshot::unpack(packed.into()) {
+        let repacked = snapshot.pack().expect("the blobs are in memory");
+        assert_eq!(
+            Snapshot::unpack(repacked).map(|other| other.blobs),
+            Ok(snapshot.blobs)
+        );
+    }
+    for (reference, contents) in decode_pack(pack_file) {
+        assert_eq!(contents.len(), reference.size_bytes as usize);
     }
 }
 

@@ -3,11 +3,12 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use zinc_flux_blob::{Blob, Snapshot};
 use zinc_flux_ledger::{
     AccountId, Command, CommandKey, CutMarker, LedgerConfig, LinkExchange, Location, OpenTick,
     Operation, QuantityId, RegionId, RegionLeader, RegionState,
 };
-use zinc_flux_storage::{GroupSnapshot, SimulatedFileSystem, StorageConfig};
+use zinc_flux_storage::{FileSystem, GroupSnapshot, SimulatedFileSystem, StorageConfig};
 use zinc_flux_workload::Plan;
 
 use crate::Scenario;
@@ -136,6 +137,27 @@ fn write_tick(tick: &mut OpenTick, peer: RegionId, index: u64) {
         .expect("the command is valid");
 }
 
+fn create_blob_snapshot() -> Snapshot {
+    let contents = [&b"first"[..], &[], &[7; 5000]];
+    Snapshot {
+        data: "data".into(),
+        blobs: contents.map(|blob| Blob::new(blob.to_vec().into())).into(),
+    }
+}
+
+/// A packed snapshot, and a pack file with its blobs.
+pub(super) static BLOB_SAMPLES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    let (disk, snapshot) = (Arc::new(SimulatedFileSystem::new()), create_blob_snapshot());
+    let (wal, _writer, _) = zinc_flux_storage::open(disk.clone(), StorageConfig::new(0, 0))
+        .expect("an empty disk opens");
+    (wal.get_blob_store().write_blobs(&snapshot.blobs)).expect("the disk has no fault");
+    let pack_file = (disk.read_file("blobs-00000000.pack")).expect("the pack exists");
+    [
+        snapshot.pack().expect("the pack is intact").into(),
+        pack_file,
+    ]
+});
+
 fn build_log_sample() -> Vec<u8> {
     let (mut wal, ..) = zinc_flux_storage::open(
         Arc::new(SimulatedFileSystem::new()),
@@ -146,7 +168,7 @@ fn build_log_sample() -> Vec<u8> {
         term: 1,
         index,
         header: "header".into(),
-        data: "data".into(),
+        state: bytes::Bytes::from("data").into(),
     };
     wal.set_node_value(0, "value".into());
     wal.set_metadata(0, "metadata".into());
@@ -154,6 +176,12 @@ fn build_log_sample() -> Vec<u8> {
     wal.append_entry(0, 1, 2, 0, b"entry");
     wal.begin_checkpoint(0, create_snapshot(2), &[]);
     wal.append_entry(0, 1, 3, 0, b"entry");
+    // A replay without a store discards this group.
+    let snapshot = GroupSnapshot {
+        state: create_blob_snapshot(),
+        ..create_snapshot(1)
+    };
+    wal.install_snapshot(1, snapshot);
     wal.take_batch()
         .expect("the batch is not empty")
         .get_payload()

@@ -1,4 +1,4 @@
-//! The file operations that the log needs, on one flat directory.
+//! The file operations that the log and the blob store need, on one flat directory.
 //!
 //! Invariant: callers assume durability only after `sync` (contents) and `sync_directory` (names).
 
@@ -29,6 +29,14 @@ pub trait FileSystem: Send + Sync {
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
     /// Opens a file for writing, creating it if necessary. Never truncates.
     fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>>;
+    /// Like [`open_file`](Self::open_file), for a file that is synced once, after many writes.
+    fn open_bulk_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        self.open_file(name)
+    }
+    /// Opens a file that no longer changes. The default reads all of it into memory.
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn ReadableFile>> {
+        Ok(Box::new(self.read_file(name)?))
+    }
     /// Renames a file, replacing `new_name`.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
     /// Removes a file.
@@ -47,6 +55,24 @@ pub trait WritableFile: Send {
     /// Makes the file's contents durable, including writes of earlier processes. After a failure,
     /// the affected writes may stay readable although no later sync makes them durable.
     fn sync(&mut self) -> io::Result<()>;
+}
+
+/// A file that is open for reads from any thread.
+pub trait ReadableFile: Send + Sync {
+    /// Returns the size of the file.
+    fn get_size(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`. Neither needs an alignment.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+}
+
+impl ReadableFile for Vec<u8> {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), buffer)
+    }
 }
 
 /// Returns the smallest write that `file` accepts. It overwrites one sector at or after

@@ -1,6 +1,6 @@
 //! The operating system's file system.
 //!
-//! Invariant: `sync` returns only after the data is on stable storage. On Linux a file is opened
+//! Invariant: `sync` returns only after the data is on stable storage. On Linux a segment is opened
 //! with `O_DIRECT | O_DSYNC`, so that one system call both writes and syncs. Where direct I/O is
 //! unsupported, writes are buffered and `sync` flushes them. While the directory is locked, no
 //! operation reaches another one, whatever becomes of its path.
@@ -12,7 +12,7 @@ use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::{process, thread};
 
-use super::{FileSystem, WritableFile};
+use super::{FileSystem, ReadableFile, WritableFile};
 
 /// A data directory on disk.
 #[derive(Clone, Debug)]
@@ -44,6 +44,27 @@ impl RealFileSystem {
             return Err(io::Error::other(message));
         }
         Ok(path)
+    }
+
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    fn open_direct_file(
+        &self,
+        name: &str,
+        syncs_on_write: bool,
+    ) -> io::Result<Box<dyn WritableFile>> {
+        let path = self.resolve_directory()?.join(name);
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).truncate(false).mode(0o600);
+        #[cfg(target_os = "linux")]
+        match options
+            .clone()
+            .custom_flags(libc::O_DIRECT | if syncs_on_write { libc::O_DSYNC } else { 0 })
+            .open(&path)
+        {
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
+            result => return Ok(Box::new(RealFile::new(result?, syncs_on_write))),
+        }
+        Ok(Box::new(RealFile::new(options.open(&path)?, false)))
     }
 }
 
@@ -104,19 +125,15 @@ impl FileSystem for RealFileSystem {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
-        let path = self.resolve_directory()?.join(name);
-        let mut options = OpenOptions::new();
-        options.write(true).create(true).truncate(false).mode(0o600);
-        #[cfg(target_os = "linux")]
-        match options
-            .clone()
-            .custom_flags(libc::O_DIRECT | libc::O_DSYNC)
-            .open(&path)
-        {
-            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
-            result => return Ok(Box::new(RealFile::new(result?, true))),
-        }
-        Ok(Box::new(RealFile::new(options.open(&path)?, false)))
+        self.open_direct_file(name, true)
+    }
+
+    fn open_bulk_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        self.open_direct_file(name, false)
+    }
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn ReadableFile>> {
+        Ok(Box::new(File::open(self.resolve_directory()?.join(name))?))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -137,6 +154,16 @@ impl FileSystem for RealFileSystem {
             .name("wal-segments".to_owned())
             .spawn(task)
             .map(drop)
+    }
+}
+
+impl ReadableFile for File {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::{FileSystem, SECTOR_BYTES, WritableFile};
+use super::{FileSystem, ReadableFile, SECTOR_BYTES, WritableFile};
 
 /// File contents by sector. An empty value stands for a sector of zeros.
 type Sectors = Vec<Bytes>;
@@ -48,6 +48,21 @@ struct Disk {
 }
 
 impl Disk {
+    fn reserve_descriptor(&self) -> io::Result<()> {
+        if self.is_out_of_descriptors {
+            return Err(io::Error::from_raw_os_error(libc::EMFILE));
+        }
+        Ok(())
+    }
+
+    fn get_readable_sectors(&self, inode_number: u64) -> io::Result<&Sectors> {
+        if self.unreadable_inodes.contains(&inode_number) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        let inode = self.image.inodes.get(&inode_number);
+        Ok(&inode.ok_or(io::ErrorKind::NotFound)?.sectors)
+    }
+
     fn begin_sync(&mut self) -> io::Result<()> {
         if let Some(count) = &mut self.remaining_sync_count {
             *count = count
@@ -96,12 +111,29 @@ impl SimulatedFileSystem {
             .expect("the simulated disk's mutex is poisoned")
     }
 
+    fn create_file(&self, name: &str) -> io::Result<SimulatedFile> {
+        let mut disk = self.get_disk();
+        disk.reserve_descriptor()?;
+        let image = &mut disk.image;
+        let inode_number = *image
+            .names
+            .entry(name.to_owned())
+            .or_insert(image.next_inode_number);
+        image.next_inode_number += 1;
+        image.inodes.entry(inode_number).or_default();
+        Ok(SimulatedFile {
+            file_system: self.clone(),
+            inode_number,
+            is_read_later: false,
+        })
+    }
+
     /// Copies the current contents.
     pub fn capture_image(&self) -> DiskImage {
         self.get_disk().image.clone()
     }
 
-    /// Saves memory by storing only the size of later writes. Every later read fails.
+    /// Saves memory by storing only the size of later writes to the log. Every later `read_file` fails.
     pub fn set_write_only(&self) {
         self.get_disk().is_write_only = true;
     }
@@ -176,6 +208,18 @@ impl SimulatedFileSystem {
         }
     }
 
+    /// Flips one bit of the file `name`, at `offset` modulo its size.
+    pub fn flip_file_bit(&self, name: &str, offset: usize) {
+        let image = &mut self.get_disk().image;
+        let inode = image.inodes.get_mut(&image.names[name]);
+        let sectors = &mut inode.expect("a name has an inode").sectors;
+        if let Some(index) = (offset / SECTOR_BYTES).checked_rem(sectors.len()) {
+            let mut contents = expand_sector(&sectors[index]).to_vec();
+            contents[offset % SECTOR_BYTES] ^= 1;
+            sectors[index] = contents.into();
+        }
+    }
+
     /// Returns the total size of all files.
     pub fn get_used_bytes(&self) -> u64 {
         let image = &self.get_disk().image;
@@ -210,33 +254,29 @@ impl FileSystem for SimulatedFileSystem {
                 "the simulated disk is write-only",
             ));
         }
-        let image = &disk.image;
-        let inode_number = image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        if disk.unreadable_inodes.contains(inode_number) {
-            return Err(io::Error::from_raw_os_error(libc::EIO));
-        }
-        let sectors: Vec<_> = image.inodes[inode_number]
-            .sectors
-            .iter()
-            .map(expand_sector)
-            .collect();
-        Ok(sectors.concat())
+        let inode_number = *disk.image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let sectors = disk.get_readable_sectors(inode_number)?;
+        Ok(Vec::from_iter(sectors.iter().map(expand_sector)).concat())
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
-        if self.get_disk().is_out_of_descriptors {
-            return Err(io::Error::from_raw_os_error(libc::EMFILE));
-        }
-        let image = &mut self.get_disk().image;
-        let inode_number = *image
-            .names
-            .entry(name.to_owned())
-            .or_insert(image.next_inode_number);
-        image.next_inode_number += 1;
-        image.inodes.entry(inode_number).or_default();
+        Ok(Box::new(self.create_file(name)?))
+    }
+
+    fn open_bulk_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        Ok(Box::new(SimulatedFile {
+            is_read_later: true,
+            ..self.create_file(name)?
+        }))
+    }
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn ReadableFile>> {
+        let disk = self.get_disk();
+        disk.reserve_descriptor()?;
         Ok(Box::new(SimulatedFile {
             file_system: self.clone(),
-            inode_number,
+            inode_number: *disk.image.names.get(name).ok_or(io::ErrorKind::NotFound)?,
+            is_read_later: true,
         }))
     }
 
@@ -279,6 +319,28 @@ impl FileSystem for SimulatedFileSystem {
 struct SimulatedFile {
     file_system: SimulatedFileSystem,
     inode_number: u64,
+    /// Whether a write-only disk keeps its contents too.
+    is_read_later: bool,
+}
+
+impl ReadableFile for SimulatedFile {
+    fn get_size(&self) -> io::Result<u64> {
+        let disk = self.file_system.get_disk();
+        Ok((disk.get_readable_sectors(self.inode_number)?.len() * SECTOR_BYTES) as u64)
+    }
+
+    fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let disk = self.file_system.get_disk();
+        let sectors = disk.get_readable_sectors(self.inode_number)?;
+        let mut offset = offset as usize;
+        while !buffer.is_empty() {
+            let sector =
+                (sectors.get(offset / SECTOR_BYTES)).ok_or(io::ErrorKind::UnexpectedEof)?;
+            offset +=
+                io::Write::write(&mut buffer, &expand_sector(sector)[offset % SECTOR_BYTES..])?;
+        }
+        Ok(())
+    }
 }
 
 impl WritableFile for SimulatedFile {
@@ -295,7 +357,7 @@ impl WritableFile for SimulatedFile {
         if !(offset | length | address).is_multiple_of(disk.device_sector_bytes.unwrap_or(1)) {
             return Err(io::ErrorKind::InvalidInput.into());
         }
-        let is_write_only = disk.is_write_only;
+        let is_write_only = disk.is_write_only && !self.is_read_later;
         let inode = disk
             .image
             .inodes

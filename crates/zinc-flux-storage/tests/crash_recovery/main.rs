@@ -1,5 +1,6 @@
 //! Random operations and crashes, compared with an in-memory model.
 
+mod blobs;
 mod recording_file_system;
 mod segment_reuse;
 
@@ -72,7 +73,7 @@ fn create_snapshot(index: u64) -> GroupSnapshot {
         term: index,
         index,
         header: generate_bytes(rng, 20),
-        data: generate_bytes(rng, max_length),
+        state: generate_bytes(rng, max_length).into(),
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Operation {
     Recycle,
     SyncFile,
     Remove,
+    /// A pack loses the suffix `.tmp`.
+    Rename,
     SyncDirectory,
 }
 
@@ -25,9 +27,9 @@ pub enum Operation {
 #[derive(Clone, Default)]
 pub struct CrashPoint {
     pub last_operation: Option<Operation>,
-    /// Creations and removals since the last directory sync, oldest first.
+    /// Creations, renames and removals since the last directory sync, oldest first.
     pub unsynced_operations: Vec<(Operation, String)>,
-    /// Includes the files of both kinds of `unsynced_operations`.
+    /// Includes the files of all `unsynced_operations`.
     image: DiskImage,
 }
 
@@ -36,7 +38,11 @@ impl CrashPoint {
     pub fn lose_power(&self, is_retained: &[bool], rng: &mut Rng) -> Self {
         let disk = SimulatedFileSystem::from_image(self.image.clone());
         for ((operation, name), &is_retained) in self.unsynced_operations.iter().zip(is_retained) {
-            if (*operation == Operation::Remove) == is_retained {
+            if *operation == Operation::Rename {
+                if !is_retained {
+                    drop(disk.rename_file(name, &format!("{name}.tmp")));
+                }
+            } else if (*operation == Operation::Remove) == is_retained {
                 // An earlier lost creation may have removed the same file.
                 drop(disk.remove_file(name));
             }
@@ -178,7 +184,15 @@ impl FileSystem for RecordingFileSystem {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        panic!("{old_name} is renamed to {new_name} in an initialized directory without corruption")
+        assert!(
+            new_name.ends_with(".pack") && old_name == format!("{new_name}.tmp"),
+            "{old_name} is renamed to {new_name} in an initialized directory without corruption"
+        );
+        let replaced_removal = (Operation::Remove, new_name.to_owned());
+        (self.get_recording().unsynced_operations).retain(|other| *other != replaced_removal);
+        self.disk.rename_file(old_name, new_name)?;
+        self.record_directory_operation(Operation::Rename, new_name);
+        Ok(())
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
