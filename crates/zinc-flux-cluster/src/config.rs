@@ -64,6 +64,8 @@ pub struct CoreConfig {
     pub min_snapshot_job_bytes: usize,
     /// The stored cell values from which a region's large records and its takeover are left to such jobs too.
     pub min_state_job_value_count: usize,
+    /// The size from which a replica's committed records are applied by such a job, and not in an idle period.
+    pub min_apply_job_bytes: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -88,6 +90,7 @@ impl CoreConfig {
             open_tick_timeout: Duration::from_secs(5),
             min_snapshot_job_bytes: usize::MAX,
             min_state_job_value_count: usize::MAX,
+            min_apply_job_bytes: usize::MAX,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }

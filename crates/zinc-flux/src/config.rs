@@ -316,6 +316,8 @@ impl NodeConfig {
         // A smaller snapshot takes under half a millisecond, which is not worth two wake-ups.
         core.min_snapshot_job_bytes = 512 << 10;
         core.min_state_job_value_count = 1 << 19;
+        // Idle periods take a backlog from 96 KiB, so a node that has enough of them starts no job.
+        core.min_apply_job_bytes = 128 << 10;
         core
     }
 }

@@ -17,12 +17,13 @@ use rustc_hash::FxHashMap;
 use zinc_flux_cluster::control::salvage::Freeze;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_cluster::{
-    BackgroundJob, FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult,
+    FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult,
 };
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
 use crate::Clock;
 use crate::event_queue::EventQueue;
+use crate::job_queues::{JobQueues, JobWorker};
 use crate::node_lock::{NodeGuard, NodeLock};
 use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::submission_queue::SubmissionQueue;
@@ -155,8 +156,8 @@ pub(crate) struct DriverState {
     /// `None` during a write, and after the node has stopped.
     writer: Option<WalWriter>,
     pending_batch: Option<WriteBatch>,
-    /// `None` after the node has stopped, which ends the background thread.
-    background_jobs: Option<mpsc::Sender<BackgroundJob>>,
+    /// `None` after the node has stopped, which ends the job threads.
+    job_queues: Option<JobQueues>,
     timer_deadline: Duration,
     disk_metrics: IoMetrics,
 }
@@ -168,7 +169,7 @@ impl Driver {
         core: NodeCore,
         writer: WalWriter,
         transport: Option<Transport>,
-        background_jobs: mpsc::Sender<BackgroundJob>,
+        job_queues: JobQueues,
     ) -> Self {
         let state = DriverState {
             core,
@@ -179,7 +180,7 @@ impl Driver {
             exit_result: None,
             writer: Some(writer),
             pending_batch: None,
-            background_jobs: Some(background_jobs),
+            job_queues: Some(job_queues),
             timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
         };
@@ -274,7 +275,7 @@ impl Driver {
             tracing::error!(%error, "the node stopped");
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
-        state.background_jobs = None;
+        state.job_queues = None;
         self.state.notify_waiters();
         self.wake_io_thread();
     }
@@ -332,6 +333,9 @@ impl Driver {
             transport.set_frame_poll_interval(state.core.get_frame_poll_interval());
             transport.poll_connections(now.monotonic)?;
         }
+        if let Some(job_queues) = &state.job_queues {
+            job_queues.finish_jobs(&mut state.core, now);
+        }
         if let Some((submission, has_more)) = self.submissions.pop_submission() {
             if has_more {
                 self.poller.wake()?;
@@ -348,13 +352,8 @@ impl Driver {
         if state.pending_batch.is_none() {
             state.pending_batch = state.core.take_write_batch(now);
         }
-        while let Some((job, sender)) = state
-            .core
-            .poll_background_job()
-            .zip(state.background_jobs.as_ref())
-        {
-            // The background thread stops the node before it drops the receiver.
-            let _ = sender.send(job);
+        if let Some(job_queues) = &state.job_queues {
+            job_queues.start_jobs(&mut state.core);
         }
         let had_lifecycle_event = state.events.has_lifecycle_event;
         // The core dates events at the start of `process`, which can take milliseconds.
@@ -418,17 +417,10 @@ impl Driver {
         );
     }
 
-    /// The body of the background thread. It returns when the node has stopped.
-    pub fn run_background_thread(&self, jobs: &mpsc::Receiver<BackgroundJob>) {
+    /// The body of a job thread. It returns when the node has stopped.
+    pub fn run_job_thread(&self, worker: &JobWorker) {
         let result = catch_unwind(AssertUnwindSafe(|| {
-            for mut job in jobs {
-                job.run();
-                let Some((mut state, now)) = self.lock_running_state() else {
-                    return;
-                };
-                state.core.finish_background_job(now, job);
-                self.process_host_input(state, now);
-            }
+            worker.run_jobs(|| self.wake_io_thread())
         }));
         if result.is_err() {
             self.stop_node(&mut self.lock_state(), Err(NodeFailure::Panic));

@@ -18,6 +18,7 @@ mod environment;
 mod event_queue;
 mod handle;
 mod http;
+mod job_queues;
 mod layout;
 mod listener;
 mod node;

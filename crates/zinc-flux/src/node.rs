@@ -20,6 +20,7 @@ use crate::config_monitor::{ConfigFiles, ConfigMonitor};
 use crate::driver::{Driver, IoRole};
 use crate::environment::generate_seed;
 use crate::http::HttpServer;
+use crate::job_queues::JobQueues;
 use crate::listener::{DescriptorBudget, bind_listener};
 use crate::poller::Poller;
 use crate::transport::Transport;
@@ -140,8 +141,8 @@ impl Node {
             cause,
         })?;
         check_seeds(&config, &core)?;
-        let (job_sender, background_jobs) = std::sync::mpsc::channel();
-        let driver = Driver::new(clock, poller, core, writer, transport, job_sender);
+        let (job_queues, job_workers) = JobQueues::new();
+        let driver = Driver::new(clock, poller, core, writer, transport, job_queues);
         let mut node = Self {
             handle: NodeHandle::new(config, driver, credentials),
             threads: Vec::new(),
@@ -155,13 +156,12 @@ impl Node {
             node.threads
                 .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
         }
-        let (handle, builder) = (
-            node.get_handle(),
-            thread::Builder::new().name("flux-background".to_owned()),
-        );
-        node.threads.push(
-            builder.spawn(move || handle.get_driver().run_background_thread(&background_jobs))?,
-        );
+        for worker in job_workers {
+            let handle = node.get_handle();
+            let builder = thread::Builder::new().name(worker.thread_name.to_owned());
+            node.threads
+                .push(builder.spawn(move || handle.get_driver().run_job_thread(&worker))?);
+        }
         if let Some(listener) = http_listener {
             node.http_server = Some(HttpServer::start(
                 node.get_handle(),

@@ -1,4 +1,4 @@
-//! Replicas apply committed records in bulk, while the node is otherwise idle.
+//! Replicas apply committed records in bulk, while the node is otherwise idle or in an apply job.
 //!
 //! Nothing on the commit path reads a follower's state, or the cells and lanes of a leader's.
 //! Applying each record at once would delay syncs and frames, and would load the region into the
@@ -28,7 +28,11 @@ const LARGE_RECORD_BYTES: usize = 256 << 10;
 const URGENT_BACKLOG_BYTES: usize = 192 << 10;
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// While they hold more than this, jobs are too slow, and large regions apply their records under the lock.
+/// While they hold more than this, a backlog needs an apply job at a quarter of the usual size.
+const APPLY_JOB_PRESSURE_BYTES: usize = MAX_BACKLOG_BYTES / 4 * 3;
+/// A follower whose apply jobs lag by this much applies its backlog under the lock.
+const MAX_APPLY_JOB_LAG_BYTES: usize = 2 << 20;
+/// While a node's backlogs hold more than this, jobs are too slow, and large regions apply their records under the lock.
 const MAX_JOB_BACKLOG_BYTES: usize = 512 << 20;
 
 /// The regions that have a backlog, in order of due time.
@@ -87,7 +91,7 @@ impl Backlog {
         }
     }
 
-    /// Removes the oldest `record_count` records, which a job has applied.
+    /// Removes the oldest `record_count` records, which have been applied.
     pub fn remove_records(&mut self, queue: &mut BacklogQueue, record_count: usize) {
         for (_, record) in self.records.drain(..record_count) {
             queue.byte_count -= record.len();
@@ -99,6 +103,17 @@ impl Backlog {
     /// Returns whether the backlog would take too long to apply in one step.
     pub fn needs_slices(&self) -> bool {
         self.small_record_bytes >= URGENT_BACKLOG_BYTES
+    }
+
+    /// Returns whether the backlog has grown to `min_job_bytes`, because idle periods have not sufficed.
+    pub fn needs_apply_job(&self, queue: &BacklogQueue, min_job_bytes: usize) -> bool {
+        let has_pressure = queue.byte_count > APPLY_JOB_PRESSURE_BYTES;
+        self.byte_count >= min_job_bytes / if has_pressure { 4 } else { 1 }
+    }
+
+    /// Returns whether the backlog is too large to leave to apply jobs.
+    pub fn exceeds_apply_job_lag(&self) -> bool {
+        self.small_record_bytes >= MAX_APPLY_JOB_LAG_BYTES
     }
 
     /// Enters `region` in `queue`, for the next idle period if the backlog `is_urgent` or large.
@@ -129,7 +144,7 @@ impl Backlog {
         queue: &mut BacklogQueue,
         state: &mut RegionState,
         max_bytes: usize,
-        mut handle_applied: impl FnMut(&mut RegionState, AppliedRecord),
+        handle_applied: impl FnMut(&mut RegionState, AppliedRecord),
     ) -> Result<usize, FatalError> {
         if self.records.is_empty() {
             return Ok(0);
@@ -145,21 +160,14 @@ impl Backlog {
         if record_count == self.records.len() {
             self.cancel_apply(queue, state.get_id());
         }
-        state.prefetch_counters(byte_count);
-        queue.byte_count -= byte_count;
-        self.byte_count -= byte_count;
-        let mut records = self.records.drain(..record_count).peekable();
-        while let Some((index, record)) = records.next() {
-            if let Some((_, next_record)) = records.peek() {
-                prefetch_slice(next_record);
-            }
-            // Each block header of a checkpoint locates the next, so their misses would be serial.
-            load_remainder(&record);
-            self.small_record_bytes -= measure_small_record(&record);
-            let applied = apply_record(state, index, &record)?;
-            handle_applied(state, applied);
-        }
-        Ok(byte_count)
+        let result = apply_records_until(
+            state,
+            &self.records[..record_count],
+            || false,
+            handle_applied,
+        );
+        self.remove_records(queue, record_count);
+        result.map(|()| byte_count)
     }
 
     pub fn prefetch_end(&self) {
@@ -173,6 +181,27 @@ fn measure_small_record(record: &[u8]) -> usize {
     } else {
         0
     }
+}
+
+/// Applies `records` in order until `is_interrupted`, and calls `handle_applied` after each.
+pub(super) fn apply_records_until(
+    state: &mut RegionState,
+    records: &[(u64, Bytes)],
+    is_interrupted: impl Fn() -> bool,
+    mut handle_applied: impl FnMut(&mut RegionState, AppliedRecord),
+) -> Result<(), FatalError> {
+    state.prefetch_counters(records.iter().map(|(_, record)| record.len()).sum());
+    let mut records = records.iter().peekable();
+    while let Some((index, record)) = records.next().filter(|_| !is_interrupted()) {
+        if let Some((_, next_record)) = records.peek() {
+            prefetch_slice(next_record);
+        }
+        // Each block header of a checkpoint locates the next, so their misses would be serial.
+        load_remainder(record);
+        let applied = apply_record(state, *index, record)?;
+        handle_applied(state, applied);
+    }
+    Ok(())
 }
 
 pub(super) fn apply_record(

@@ -338,7 +338,7 @@ impl RegionHost {
             for region in regions {
                 let state = self.replicas.get_mut(region).map(|replica| {
                     replica.release_cut_snapshots(epoch);
-                    &replica.state
+                    &*replica.state
                 });
                 self.shared.cut_retention.recount_region(region, state);
             }
@@ -364,7 +364,7 @@ impl RegionHost {
     /// Reports to the account registry, if that is due.
     pub fn report_departures(&mut self, context: &mut Context) {
         let leaders = (self.replicas.iter())
-            .filter_map(|replica| replica.leadership.as_ref().map(|_| &replica.state));
+            .filter_map(|replica| replica.leadership.as_ref().map(|_| &*replica.state));
         self.departure_reporter.send_reports(context, leaders);
         self.recovery_reporter.send_requests(context);
     }

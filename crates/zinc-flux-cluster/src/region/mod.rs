@@ -5,6 +5,7 @@
 
 mod account_gate;
 mod account_search;
+mod apply_jobs;
 mod background_job;
 mod backlog;
 mod cell_reads;

@@ -10,11 +10,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{AppliedRecord, RegionLeader, RegionPhase, RegionState};
+use zinc_flux_ledger::{AppliedRecord, RegionId, RegionLeader, RegionPhase, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupEvent, LogId, NodeId};
 
 use self::jobs::RunningJob;
+use super::apply_jobs::ReplicaState;
 use super::backlog::{Backlog, BacklogQueue, STEP_BYTES, apply_record};
 use super::cut_pacing::SnapshotPacer;
 use super::cuts::CutRetention;
@@ -61,6 +62,8 @@ pub(super) struct NodeCondition {
 #[derive(Default)]
 pub(super) struct SharedResources {
     pub backlogs: BacklogQueue,
+    /// The regions whose backlog the next apply job takes.
+    pub apply_job_regions: Vec<RegionId>,
     pub frame_router: FrameRouter,
     pub cut_retention: CutRetention,
     pub snapshot_jobs: SnapshotJobs,
@@ -70,9 +73,10 @@ pub(super) struct SharedResources {
 }
 
 pub(super) struct Replica {
-    /// The committed state, without the backlog.
-    pub state: RegionState,
+    pub state: ReplicaState,
     backlog: Backlog,
+    /// Whether the region is in [`SharedResources::apply_job_regions`].
+    awaits_apply_job: bool,
     /// The commits that a leader handles in a later slice, as if it had learned of them later. Every
     /// other event, and every request without commands, is handled after them.
     pub postponed_commits: VecDeque<(LogId, Bytes)>,
@@ -99,8 +103,9 @@ impl Replica {
     pub fn new(context: &Context, state: RegionState, failures: FailureHistory) -> Self {
         let is_host_ready = !context.config.requires_region_ready;
         Self {
-            state,
+            state: ReplicaState::new(state),
             backlog: Backlog::default(),
+            awaits_apply_job: false,
             postponed_commits: VecDeque::new(),
             job: None,
             is_blocked: false,
@@ -142,17 +147,23 @@ impl Replica {
         if !may_defer || (has_responses && !is_busy) {
             return self.apply_backlog(context, shared);
         }
-        if self.delegate_backlog(context, shared) {
+        if !self.state.has_loan() && self.delegate_backlog(context, shared) {
             // A leader whose jobs are too slow commits more slowly, which throttles its ticks.
             self.is_blocked =
                 has_responses || (self.leadership.is_some() && shared.backlogs.is_full());
             return Ok(());
         }
         let region = self.state.get_id();
-        (self.backlog).schedule_apply(context, &mut shared.backlogs, region, has_responses);
+        let has_apply_job = !has_responses && self.request_apply_job(context, shared);
+        if !has_apply_job {
+            (self.backlog).schedule_apply(context, &mut shared.backlogs, region, has_responses);
+        }
+        // A leader recalls its state in every tick, so its jobs may never catch up.
+        let relies_on_jobs =
+            has_apply_job && self.leadership.is_none() && !self.backlog.exceeds_apply_job_lag();
         if shared.backlogs.is_full() {
             self.apply_backlog_part(context, shared, STEP_BYTES.max(2 * record_bytes))?;
-        } else if self.backlog.needs_slices() {
+        } else if self.backlog.needs_slices() && !relies_on_jobs {
             context.slices.postpone_apply(region);
         }
         Ok(())
@@ -212,6 +223,7 @@ impl Replica {
         shared: &mut SharedResources,
         max_bytes: usize,
     ) -> Result<usize, FatalError> {
+        self.end_loan(context, shared)?;
         if self.delegate_backlog(context, shared) {
             return Ok(0);
         }
@@ -222,7 +234,7 @@ impl Replica {
             max_bytes
         };
         self.configure_state();
-        let (queue, state) = (&mut shared.backlogs, &mut self.state);
+        let (queue, state) = (&mut shared.backlogs, &mut *self.state);
         let byte_count =
             (self.backlog).apply_records(queue, state, max_bytes, |state, applied| {
                 let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
@@ -255,13 +267,17 @@ impl Replica {
 
     /// Returns the state with every committed record, or `None` if one of them is invalid.
     pub fn get_current_state(&self) -> Option<Cow<'_, RegionState>> {
-        let backlog = (self.backlog.get_records().iter()).map(|(index, data)| (*index, data));
+        // An apply job may have applied a prefix of the backlog.
+        let applied_index = self.state.get_applied_index();
+        let backlog = (self.backlog.get_records().iter())
+            .map(|(index, data)| (*index, data))
+            .filter(|&(index, _)| index > applied_index);
         let postponed = (self.postponed_commits.iter()).map(|(id, data)| (id.index, data));
         let waiting = self.waiting_inputs.iter().filter_map(|input| match input {
             OrderedInput::Event(GroupEvent::Committed { id, data, .. }) => Some((id.index, data)),
             _ => None,
         });
-        let mut state = Cow::Borrowed(&self.state);
+        let mut state = Cow::Borrowed(&*self.state);
         for (index, record) in backlog.chain(postponed).chain(waiting) {
             apply_record(state.to_mut(), index, record).ok()?;
         }

@@ -3,6 +3,7 @@
 mod access;
 mod accounts;
 mod administration;
+mod apply_jobs;
 mod audit;
 mod cells;
 mod change_readers;

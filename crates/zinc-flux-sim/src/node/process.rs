@@ -81,6 +81,7 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             true => 0,
             false => usize::MAX,
         },
+        min_apply_job_bytes: [1, 1 << 10, 128 << 10][(index % 3) as usize],
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
 }

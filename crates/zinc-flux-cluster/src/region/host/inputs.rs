@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::HostEventKind;
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
+use crate::region::apply_jobs::ApplyJob;
 use crate::region::background_job::{BackgroundJob, JobKind};
 use crate::region::failure::FailureHistory;
 use crate::region::replica::{OrderedInput, Replica};
@@ -256,6 +257,16 @@ impl RegionHost {
         job: BackgroundJob,
     ) -> Result<(), FatalError> {
         match job.0 {
+            JobKind::Apply(job) => {
+                job.run();
+                for loan in &job.loans {
+                    if let Some(replica) = self.replicas.get_mut(loan.get_region())
+                        && replica.state.is_current_loan(loan)
+                    {
+                        replica.end_loan(context, &mut self.shared)?;
+                    }
+                }
+            }
             JobKind::Snapshot(job) => job.finish(context),
             JobKind::State(job) => {
                 let region = job.region;
@@ -271,6 +282,25 @@ impl RegionHost {
     pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
         let state_job = self.shared.state_jobs.poll_job().map(JobKind::State);
         let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
-        state_job.or_else(poll_snapshot_job).map(BackgroundJob)
+        let job = state_job.or_else(poll_snapshot_job);
+        (job.or_else(|| self.poll_apply_job().map(JobKind::Apply))).map(BackgroundJob)
+    }
+
+    fn poll_apply_job(&mut self) -> Option<ApplyJob> {
+        let mut loans = Vec::new();
+        for region in std::mem::take(&mut self.shared.apply_job_regions) {
+            if let Some(replica) = self.replicas.get_mut(region)
+                && let Some(loan) = replica.begin_loan(&mut self.shared)
+            {
+                // Leaders go first, because their next frame recalls the state.
+                let index = if replica.leadership.is_some() {
+                    0
+                } else {
+                    loans.len()
+                };
+                loans.insert(index, loan);
+            }
+        }
+        (!loans.is_empty()).then_some(ApplyJob { loans })
     }
 }

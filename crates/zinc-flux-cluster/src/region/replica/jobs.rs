@@ -1,15 +1,19 @@
-//! Starts and finishes the [state jobs](crate::region::state_jobs) of one replica.
+//! Starts and finishes the [state jobs](crate::region::state_jobs) and the
+//! [apply jobs](crate::region::apply_jobs) of one replica.
 //!
-//! Invariant: a replica has at most one job, and its state applies no record while that runs. A blocked
-//! replica has a job, and takes no commit, so it waits for at most two.
+//! Invariant: a replica has at most one job of either kind, and applies no record itself while that runs.
+//! A blocked replica has a state job, and takes no commit, so it waits for at most two.
 
-use zinc_flux_ledger::RegionState;
+use std::sync::Arc;
+
+use zinc_flux_ledger::{AppliedRecord, RegionState};
 use zinc_flux_replication::GroupEvent;
 
 use super::{NodeCondition, OrderedInput, Replica, SharedResources, handle_applied};
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::get_group_id;
+use crate::region::apply_jobs::{Loan, ReplicaState};
 use crate::region::leadership::build_ledger_config;
 use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
 
@@ -101,7 +105,7 @@ impl Replica {
 
     /// Replaces the state, after [`abandon_jobs`](Self::abandon_jobs).
     pub fn replace_state(&mut self, state: RegionState) {
-        (self.state, self.is_discarded) = (state, false);
+        (self.state, self.is_discarded) = (ReplicaState::new(state), false);
     }
 
     pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
@@ -125,15 +129,10 @@ impl Replica {
         let region = job.region;
         match job.into_output()? {
             StateOutput::Applied(state, summaries) => {
-                let previous_state = std::mem::replace(&mut self.state, *state);
+                let previous_state = std::mem::replace(&mut *self.state, *state);
                 (shared.state_jobs).start_job(previous_state, StateTask::Drop);
                 self.state.release_cut_snapshots(running_job.released_epoch);
-                (self.backlog).remove_records(&mut shared.backlogs, summaries.len());
-                for applied in &summaries {
-                    let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
-                    let leadership = self.leadership.as_deref_mut();
-                    handle_applied(context, cuts, leadership, &mut self.state, applied);
-                }
+                self.handle_job_summaries(context, shared, &summaries);
             }
             StateOutput::Leader(leader) => {
                 if let Some(term) = self.elected_term
@@ -149,6 +148,76 @@ impl Replica {
         }
         if !self.backlog.get_records().is_empty() && !self.delegate_backlog(context, shared) {
             (self.backlog).schedule_apply(context, &mut shared.backlogs, region, false);
+        }
+        Ok(())
+    }
+
+    /// Removes the records that a job has applied from the backlog, and acts on their contents.
+    fn handle_job_summaries(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+        summaries: &[AppliedRecord],
+    ) {
+        (self.backlog).remove_records(&mut shared.backlogs, summaries.len());
+        for applied in summaries {
+            let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
+            let leadership = self.leadership.as_deref_mut();
+            handle_applied(context, cuts, leadership, &mut self.state, applied);
+        }
+    }
+
+    /// Returns whether an apply job has the backlog or will get it, and asks for one if it is needed.
+    pub(super) fn request_apply_job(
+        &mut self,
+        context: &Context,
+        shared: &mut SharedResources,
+    ) -> bool {
+        if self.state.has_loan() {
+            return true;
+        }
+        let min_job_bytes = context.config.min_apply_job_bytes;
+        if !self.awaits_apply_job
+            && self
+                .backlog
+                .needs_apply_job(&shared.backlogs, min_job_bytes)
+        {
+            self.awaits_apply_job = true;
+            shared.apply_job_regions.push(self.state.get_id());
+        }
+        self.awaits_apply_job
+    }
+
+    /// Lends the state to the apply job that was requested, unless the backlog has been applied since,
+    /// or a state job has it.
+    pub fn begin_loan(&mut self, shared: &mut SharedResources) -> Option<Arc<Loan>> {
+        let was_requested = std::mem::take(&mut self.awaits_apply_job);
+        if !was_requested || self.job.is_some() || self.backlog.get_records().is_empty() {
+            return None;
+        }
+        self.configure_state();
+        (self.backlog).cancel_apply(&mut shared.backlogs, self.state.get_id());
+        Some(self.state.begin_loan(self.backlog.get_records().to_vec()))
+    }
+
+    /// Takes the state back from its apply job, if it has one, and schedules the remaining records.
+    pub fn end_loan(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<(), FatalError> {
+        let Some(summaries) = self.state.end_loan().transpose()? else {
+            return Ok(());
+        };
+        self.handle_job_summaries(context, shared, &summaries);
+        let region = self.state.get_id();
+        if self.backlog.get_records().is_empty() {
+            (self.backlog).cancel_apply(&mut shared.backlogs, region);
+            self.send_released_responses(context);
+        } else {
+            // A leader may have responses that wait for these records.
+            let is_urgent = self.leadership.is_some();
+            (self.backlog).schedule_apply(context, &mut shared.backlogs, region, is_urgent);
         }
         Ok(())
     }
