@@ -1,15 +1,16 @@
 //! Saturates one region with moves, and prints the rate, the latency and the client's CPU time.
 //!
-//! Usage: `command_load CLUSTER_FILE [DURATION_S] [CONCURRENCY] [ACCOUNT_COUNT] [THREAD_COUNT]`
+//! Usage: `command_load CLUSTER_FILE [DURATION_S] [CONCURRENCY] [ACCOUNT_COUNT] [THREAD_COUNT] [MODE]`
 //!
 //! Region 0 needs the quantity `ore` in its first 4,096 cells. Each thread has its own client.
+//! `MODE` is `single` (the default), with a task for each concurrent command, `batch` or `pipeline`.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinSet;
-use zinc_flux_client::api::{ClusterFile, Location, Operation};
+use zinc_flux_client::api::{ClusterFile, Command, Location, Operation};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 #[global_allocator]
@@ -19,28 +20,101 @@ const CELL_COUNT: u32 = 4096;
 /// The latency of one command in this many is measured.
 const SAMPLE_INTERVAL: usize = 16;
 
-/// Executes one command after another until `end_time`. Returns their count, and some latencies.
-async fn run_player(
+const BATCH_LENGTH: usize = 1000;
+
+/// The number of commands, and some of their latencies.
+type Measurement = Result<(usize, Vec<Duration>), ClientError>;
+
+#[derive(Clone)]
+struct Load {
     client: Client,
     account_count: u64,
     end_time: Instant,
-) -> Result<(usize, Vec<Duration>), ClientError> {
-    let (mut command_count, mut latencies) = (0, Vec::new());
-    let sample_phase = fastrand::usize(..SAMPLE_INTERVAL);
-    loop {
-        let start_time = (command_count % SAMPLE_INTERVAL == sample_phase).then(Instant::now);
-        if start_time >= Some(end_time) {
-            return Ok((command_count, latencies));
-        }
-        let mine = Operation::Move {
+}
+
+impl Load {
+    fn create_operations(&self) -> Vec<Operation> {
+        vec![Operation::Move {
             from: Location::Cell(fastrand::u32(..CELL_COUNT)),
-            to: Location::Account(fastrand::u64(1..=account_count).into()),
+            to: Location::Account(fastrand::u64(1..=self.account_count).into()),
             quantity: "ore".into(),
             amount: 1.into(),
+        }]
+    }
+
+    fn create_command(&self) -> Command {
+        Command {
+            region: 0,
+            key: self.client.generate_key(0),
+            operations: self.create_operations(),
+        }
+    }
+
+    async fn run_single_commands(self) -> Measurement {
+        let (mut command_count, mut latencies) = (0, Vec::new());
+        let sample_phase = fastrand::usize(..SAMPLE_INTERVAL);
+        loop {
+            let start_time = (command_count % SAMPLE_INTERVAL == sample_phase).then(Instant::now);
+            if start_time >= Some(self.end_time) {
+                return Ok((command_count, latencies));
+            }
+            (self.client.execute_operations(0, self.create_operations())).await?;
+            latencies.extend(start_time.map(|time| time.elapsed()));
+            command_count += 1;
+        }
+    }
+
+    async fn run_batches(self) -> Measurement {
+        let mut latencies = Vec::new();
+        while let Some(start_time) = Some(Instant::now()).filter(|&time| time < self.end_time) {
+            let commands = (0..BATCH_LENGTH).map(|_| self.create_command());
+            for outcome in self.client.execute_commands(commands).await {
+                outcome?;
+            }
+            latencies.push(start_time.elapsed());
+        }
+        Ok((latencies.len() * BATCH_LENGTH, latencies))
+    }
+
+    async fn run_pipeline(self, concurrency: usize) -> Measurement {
+        let (mut pipeline, mut free_count) = (self.client.create_pipeline(), concurrency);
+        let (mut command_count, mut latencies) = (0, Vec::new());
+        loop {
+            let now = Instant::now();
+            while free_count > 0 && now < self.end_time {
+                pipeline.submit_command(&self.create_command(), now)?;
+                free_count -= 1;
+            }
+            if pipeline.is_empty() {
+                return Ok((command_count, latencies));
+            }
+            for (start_time, outcome) in pipeline.receive_outcomes().await {
+                outcome?;
+                if command_count % SAMPLE_INTERVAL == 0 {
+                    latencies.push(start_time.elapsed());
+                }
+                command_count += 1;
+                free_count += 1;
+            }
+        }
+    }
+
+    async fn run_tasks(self, mode: &str, concurrency: usize) -> Result<Vec<Measurement>, String> {
+        let tasks: JoinSet<_> = match mode {
+            "single" => (0..concurrency)
+                .map(|_| self.clone().run_single_commands())
+                .collect(),
+            "batch" => (0..concurrency.div_ceil(BATCH_LENGTH))
+                .map(|_| self.clone().run_batches())
+                .collect(),
+            "pipeline" => JoinSet::from_iter([self.run_pipeline(concurrency)]),
+            _ => {
+                return Err(format!(
+                    "MODE is {mode:?}; expected single, batch or pipeline"
+                ));
+            }
         };
-        client.execute_operations(0, vec![mine]).await?;
-        latencies.extend(start_time.map(|time| time.elapsed()));
-        command_count += 1;
+        Ok(tasks.join_all().await)
     }
 }
 
@@ -50,25 +124,27 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut parse_next = |default| arguments.next().map_or(Ok(default), |text| text.parse());
     let (duration_s, concurrency) = (parse_next(10)?, parse_next(16_000)?);
     let (account_count, thread_count) = (parse_next(24_000)?, parse_next(1)?);
+    let mode = arguments.next().unwrap_or_else(|| "single".to_owned());
     let start_time = Instant::now();
-    let end_time = start_time + Duration::from_secs(duration_s);
     let mut threads = Vec::new();
     for _ in 0..thread_count {
-        let client = Client::new(ClientConfig::from(&cluster_file))?;
-        let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
-        let run_players = async move {
-            let players = (0..concurrency / thread_count)
-                .map(|_| run_player(client.clone(), account_count, end_time));
-            JoinSet::from_iter(players).join_all().await
+        let load = Load {
+            client: Client::new(ClientConfig::from(&cluster_file))?,
+            account_count,
+            end_time: start_time + Duration::from_secs(duration_s),
         };
-        threads.push(std::thread::spawn(move || runtime.block_on(run_players)));
+        let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
+        let (mode, task_count) = (mode.clone(), (concurrency / thread_count) as usize);
+        threads.push(std::thread::spawn(move || {
+            runtime.block_on(load.run_tasks(&mode, task_count))
+        }));
     }
     let (mut command_count, mut latencies) = (0, Vec::new());
     for thread in threads {
-        for result in thread.join().map_err(|_| "a thread has panicked")? {
-            let (player_command_count, player_latencies) = result?;
-            command_count += player_command_count;
-            latencies.extend(player_latencies);
+        for result in thread.join().map_err(|_| "a thread has panicked")?? {
+            let (task_command_count, task_latencies) = result?;
+            command_count += task_command_count;
+            latencies.extend(task_latencies);
         }
     }
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;

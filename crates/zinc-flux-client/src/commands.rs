@@ -1,23 +1,21 @@
 //! Checks and encodes commands, and passes them to the dispatcher.
 
-use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::oneshot;
+use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
-use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, binary};
+use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
 use zinc_flux_ledger::KeySequence;
 
-use crate::capacity::Capacity;
-use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
-use crate::dispatcher::{Dispatcher, create_region_error};
-use crate::pending::{PendingCommand, create_unknown_outcome};
+use crate::completion::{Completion, Outcome};
+use crate::dispatcher::Dispatcher;
+use crate::error::{create_region_error, create_unknown_outcome};
+use crate::pending::{EncodedCommand, PendingCommand};
+use crate::submissions::SubmissionSender;
 use crate::{Client, ClientConfig, ClientError};
-
-/// A command with one or two moves fits.
-const TYPICAL_MESSAGE_BYTES: usize = 96;
 
 /// Returns a new idempotency key, dated by the system clock.
 pub fn generate_command_key() -> CommandKey {
@@ -26,40 +24,17 @@ pub fn generate_command_key() -> CommandKey {
 
 /// The entrance to the dispatcher.
 pub(crate) struct CommandQueue {
-    /// It is closed before the first command, and after the dispatcher's runtime has ended.
-    sender: RwLock<UnboundedSender<PendingCommand>>,
-    capacity: Arc<Capacity>,
+    submissions: SubmissionSender,
     keys: Mutex<FxHashMap<u32, KeySequence>>,
 }
 
 impl CommandQueue {
     pub fn new(config: &ClientConfig) -> Self {
         Self {
-            sender: RwLock::new(mpsc::unbounded_channel().0),
+            submissions: SubmissionSender::new(config.max_pending_command_count),
             keys: Mutex::default(),
-            capacity: Capacity::new(config.max_pending_command_count),
         }
     }
-}
-
-fn encode_command(command: &Command) -> Result<EncodedCommand, ClientError> {
-    if uuid::Uuid::from_u128(command.key.0).get_version_num() != 7 {
-        let message = format!("key {} is not a UUIDv7", command.key);
-        return Err(ClientError::Invalid(message));
-    }
-    let mut message = Vec::with_capacity(TYPICAL_MESSAGE_BYTES);
-    binary::encode_command(command, &mut message);
-    if message.len() > MAX_COMMAND_BYTES {
-        return Err(ClientError::Invalid(format!(
-            "the command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
-            message.len()
-        )));
-    }
-    Ok(EncodedCommand {
-        region: command.region,
-        get_count: command.count_gets(),
-        message,
-    })
 }
 
 impl Client {
@@ -80,12 +55,17 @@ impl Client {
         region: u32,
         operations: Vec<Operation>,
     ) -> Result<CommandResult, ClientError> {
-        self.execute_command(&Command {
-            region,
-            key: self.generate_key(region),
-            operations,
-        })
-        .await
+        let key = self.generate_key(region);
+        // The operations are freed before the wait, while their memory is in the cache.
+        let outcome = self.start_command(
+            &Command {
+                region,
+                key,
+                operations,
+            },
+            true,
+        );
+        outcome?.await
     }
 
     /// Executes `command` at most once, and retries until its outcome is known or `retry_timeout`
@@ -96,16 +76,18 @@ impl Client {
     ///
     /// After any error except [`ClientError::OutcomeUnknown`], this call had no effect.
     pub async fn execute_command(&self, command: &Command) -> Result<CommandResult, ClientError> {
-        (self.submit_command(command, Some(self.transport.config.retry_timeout))).await
+        (self.start_command(command, true)?).await
     }
 
     /// Makes one attempt at `command`, for callers with their own retry policy.
     ///
     /// After any error except [`ClientError::OutcomeUnknown`], this call had no effect.
     pub async fn send_command_once(&self, command: &Command) -> Result<CommandResult, ClientError> {
-        let attempt = self.submit_command(command, None);
+        let attempt = self.start_command(command, false)?;
         let result = timeout(self.transport.config.command_attempt_timeout, attempt).await;
-        result.unwrap_or_else(|error| Err(create_unanswered_error(command, error)))
+        result.unwrap_or_else(|error| {
+            Err(create_unanswered_error(command.region, command.key, error))
+        })
     }
 
     /// Loads the intended replicas of every region. The first command does this by itself.
@@ -113,38 +95,46 @@ impl Client {
         self.transport.refresh_routes().await
     }
 
-    /// Without a `retry_timeout`, the command gets one attempt.
-    async fn submit_command(
+    /// Queues a command, and returns the future of its outcome.
+    #[inline]
+    fn start_command(
         &self,
         command: &Command,
-        retry_timeout: Option<Duration>,
-    ) -> Result<CommandResult, ClientError> {
-        let queue = &self.command_queue;
-        // A refusal costs no encoding.
-        let permit =
-            (queue.capacity.acquire_permit(command.region)).ok_or(ClientError::QueueFull)?;
-        let (pending_command, receiver) =
-            PendingCommand::new(encode_command(command)?, command.key, retry_timeout, permit);
-        let result = queue.sender.read().send(pending_command);
-        if let Err(mpsc::error::SendError(pending_command)) = result {
-            let mut sender = queue.sender.write();
-            if sender.is_closed() {
-                let submissions;
-                (*sender, submissions) = mpsc::unbounded_channel();
-                tokio::spawn(Dispatcher::run_dispatcher(
-                    self.transport.clone(),
-                    submissions,
-                ));
-            }
-            // If the runtime is ending, `receiver` reports it.
-            let _ = sender.send(pending_command);
+        permits_retries: bool,
+    ) -> Result<impl Future<Output = Outcome> + use<>, ClientError> {
+        let (sender, receiver) = oneshot::channel();
+        let completion = || Completion::Single(sender);
+        self.queue_command(command, permits_retries, completion)?;
+        let (region, key) = (command.region, command.key);
+        Ok(async move {
+            // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
+            let outcome = unconstrained(receiver).await;
+            outcome.unwrap_or_else(|error| Err(create_unanswered_error(region, key, error)))
+        })
+    }
+
+    /// After an error, nothing is sent to the completion.
+    #[inline]
+    pub(crate) fn queue_command(
+        &self,
+        command: &Command,
+        permits_retries: bool,
+        create_completion: impl FnOnce() -> Completion,
+    ) -> Result<(), ClientError> {
+        let (submissions, region) = (&self.command_queue.submissions, command.region);
+        if submissions.is_refusing(region) {
+            return Err(ClientError::QueueFull);
         }
-        // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
-        let result = tokio::task::coop::unconstrained(receiver).await;
-        result.unwrap_or_else(|error| Err(create_unanswered_error(command, error)))
+        let command = EncodedCommand::new(command)?;
+        let create_command = || PendingCommand::new(command, permits_retries, create_completion());
+        // There is no dispatcher before the first command, and after its runtime has ended.
+        if let Some(receiver) = submissions.push_command(region, create_command)? {
+            tokio::spawn(Dispatcher::run_dispatcher(self.transport.clone(), receiver));
+        }
+        Ok(())
     }
 }
 
-fn create_unanswered_error(command: &Command, cause: impl ToString) -> ClientError {
-    create_unknown_outcome(command.key, create_region_error(command.region, cause))
+fn create_unanswered_error(region: u32, key: CommandKey, cause: impl ToString) -> ClientError {
+    create_unknown_outcome(key, create_region_error(region, cause))
 }

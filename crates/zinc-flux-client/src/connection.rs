@@ -14,21 +14,20 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT, MAX_BODY_BYTES};
+use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT};
 use zinc_flux_api::{
-    BatchResponse, BatchResult, COMMAND_STREAM_PATH, CommandResult, LeaderHint, StreamReply, binary,
+    BatchResponse, BatchResult, COMMAND_STREAM_PATH, Command, LeaderHint, StreamReply, binary,
 };
 
-use crate::ClientError;
-use crate::dispatcher::create_queue_timeout_error;
+use crate::completion::Outcome;
+use crate::error::{ClientError, create_region_error};
+use crate::pending::MAX_COMMAND_BYTES;
 use crate::routes::NodeUrl;
 use crate::transport::{ApiRequest, Transport, create_transport_error, decode_json, encode_json};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 const BODY_PREFIX: &[u8] = br#"{"commands":["#;
 const BODY_SUFFIX: &[u8] = b"]}";
-/// The message of one command. No valid command is nearly as large, in either encoding.
-pub(crate) const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - BODY_PREFIX.len() - BODY_SUFFIX.len();
 /// Each unanswered batch occupies a connection, so batches are sent at most this often.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
 /// With this many unanswered flushes, a region's next one waits. The delay doubles with each further
@@ -36,31 +35,58 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
 const UNDELAYED_FLUSH_COUNT: usize = 2;
 const INITIAL_FLUSH_DELAY: Duration = Duration::from_millis(500);
 
-pub(crate) type AttemptResult = Result<CommandResult, ClientError>;
-
-pub(crate) struct EncodedCommand {
-    pub region: u32,
-    pub get_count: usize,
-    pub message: Vec<u8>,
+/// Encoded commands and pings.
+#[derive(Default)]
+pub(crate) struct Messages {
+    pub bytes: Vec<u8>,
+    /// One for each command. One that waits for unanswered batches until then fails unsent.
+    pub deadlines: Vec<Option<Instant>>,
 }
 
-impl EncodedCommand {
-    fn convert_to_json(&self) -> Result<Vec<u8>, ClientError> {
-        let command = binary::decode_command(&self.message[binary::LENGTH_BYTES..], Vec::new());
-        Ok(encode_json(&command.map_err(|error| {
-            ClientError::Invalid(error.to_string())
-        })?))
+impl Messages {
+    pub fn create_ping() -> Self {
+        Self {
+            bytes: binary::PING.into(),
+            deadlines: Vec::new(),
+        }
+    }
+
+    /// Leaves buffers that fit as many typical commands.
+    pub fn take_contents(&mut self) -> Self {
+        const TYPICAL_MESSAGE_BYTES: usize = 80;
+        let command_count = self.deadlines.len();
+        let buffers = Self {
+            bytes: Vec::with_capacity(command_count * TYPICAL_MESSAGE_BYTES),
+            deadlines: Vec::with_capacity(command_count),
+        };
+        std::mem::replace(self, buffers)
+    }
+
+    /// Decodes the messages, with `None` for a ping.
+    fn list_attempts(&self) -> impl Iterator<Item = Option<Attempt>> {
+        let (mut bytes, mut deadlines) = (&self.bytes[..], self.deadlines.iter());
+        std::iter::from_fn(move || {
+            let body = binary::find_body(bytes)?;
+            bytes = &bytes[binary::LENGTH_BYTES + body.len()..];
+            Some(
+                binary::read_command_region(body)
+                    .ok()
+                    .map(|region| Attempt {
+                        region,
+                        command: binary::decode_command(body, Vec::new()),
+                        deadline: deadlines.next().copied().flatten(),
+                    }),
+            )
+        })
     }
 }
 
-pub(crate) struct Attempt {
-    pub command: Arc<EncodedCommand>,
-    /// An attempt that waits for unanswered batches until this time fails unsent.
-    pub deadline: Option<Instant>,
+/// A command that is posted in a batch.
+struct Attempt {
+    region: u32,
+    command: Result<Command, binary::MessageError>,
+    deadline: Option<Instant>,
 }
-
-/// A command, or `None` for a ping, which the node answers at once.
-pub(crate) type Line = Option<Attempt>;
 
 /// Commands, each with its number on the connection.
 type IndexedCommands = Vec<(u64, Attempt)>;
@@ -68,7 +94,7 @@ type IndexedCommands = Vec<(u64, Attempt)>;
 pub(crate) enum ConnectionEvent {
     /// The node has answered the upgrade or a ping.
     Alive,
-    Results(Vec<u64>, AttemptResult),
+    Results(Vec<u64>, Outcome),
     Leader(LeaderHint),
     Closed(ClientError),
 }
@@ -82,9 +108,9 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub async fn run_connection(self, lines: UnboundedReceiver<Vec<Line>>) {
+    pub async fn run_connection(self, messages: UnboundedReceiver<Messages>) {
         let connection = Arc::new(self);
-        let Err(error) = connection.serve_lines(lines).await;
+        let Err(error) = connection.serve_messages(messages).await;
         connection.send_event(ConnectionEvent::Closed(error));
     }
 
@@ -117,14 +143,14 @@ impl Connection {
         }
     }
 
-    async fn serve_lines(
+    async fn serve_messages(
         self: &Arc<Self>,
-        lines: UnboundedReceiver<Vec<Line>>,
+        messages: UnboundedReceiver<Messages>,
     ) -> Result<Infallible, ClientError> {
         let response = self.open_stream().await?;
         self.send_event(ConnectionEvent::Alive);
         let Some(response) = response else {
-            return Ok(self.post_batches(lines).await);
+            return Ok(self.post_batches(messages).await);
         };
         let world_change = self.transport.world_pin.wait_for_change(response.headers());
         let stream = (response.upgrade().await)
@@ -136,27 +162,27 @@ impl Connection {
                 cause: "the node belongs to a world other than the client's".to_owned(),
             }),
             result = self.read_replies(reader) => result,
-            result = self.write_lines(writer, lines) => {
+            result = self.write_messages(writer, messages) => {
                 result.map_err(|error| create_transport_error(&self.url, &error))
             }
         }
     }
 
-    async fn write_lines(
+    async fn write_messages(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        mut lines: UnboundedReceiver<Vec<Line>>,
+        mut messages: UnboundedReceiver<Messages>,
     ) -> std::io::Result<Infallible> {
         let batch_interval = self.transport.config.batch_interval;
         loop {
-            let mut bytes = Vec::new();
-            for line in receive_lines(&mut lines).await {
-                let message = line
-                    .as_ref()
-                    .map(|attempt| attempt.command.message.as_slice());
-                bytes.extend_from_slice(message.unwrap_or(&binary::PING));
+            let groups = receive_messages(&mut messages).await;
+            match &groups[..] {
+                [group] => writer.write_all(&group.bytes).await?,
+                _ => {
+                    let parts = Vec::from_iter(groups.iter().map(|group| &group.bytes[..]));
+                    writer.write_all(&parts.concat()).await?;
+                }
             }
-            writer.write_all(&bytes).await?;
             writer.flush().await?;
             if !batch_interval.is_zero() {
                 tokio::time::sleep(batch_interval).await;
@@ -198,20 +224,24 @@ impl Connection {
     }
 
     /// A batch holds the commands of one region, so that an unavailable region delays no other.
-    async fn post_batches(self: &Arc<Self>, mut lines: UnboundedReceiver<Vec<Line>>) -> Infallible {
+    async fn post_batches(
+        self: &Arc<Self>,
+        mut messages: UnboundedReceiver<Messages>,
+    ) -> Infallible {
         let (mut indexes, mut tasks, mut queues) = (0.., JoinSet::new(), BTreeMap::new());
         loop {
             let mut groups = BTreeMap::<u32, IndexedCommands>::new();
-            for line in receive_lines(&mut lines).await {
+            let new_messages = receive_messages(&mut messages).await;
+            for attempt in new_messages.iter().flat_map(Messages::list_attempts) {
                 let Some((attempt, index)) =
-                    line.and_then(|attempt| Some((attempt, indexes.next()?)))
+                    attempt.and_then(|attempt| Some((attempt, indexes.next()?)))
                 else {
                     // Each batch has a timeout of its own.
                     self.send_event(ConnectionEvent::Alive);
                     continue;
                 };
                 groups
-                    .entry(attempt.command.region)
+                    .entry(attempt.region)
                     .or_default()
                     .push((index, attempt));
             }
@@ -244,24 +274,35 @@ impl Connection {
             let (mut requests, mut batch) = (JoinSet::new(), Batch::default());
             let commands = std::iter::from_fn(|| queue.try_recv().ok()).flatten();
             let now = Instant::now();
-            for (index, Attempt { command, deadline }) in first_commands.into_iter().chain(commands)
+            for (
+                index,
+                Attempt {
+                    region,
+                    command,
+                    deadline,
+                },
+            ) in first_commands.into_iter().chain(commands)
             {
                 if checks_deadlines && deadline.is_some_and(|deadline| now >= deadline) {
-                    let error = create_queue_timeout_error(command.region);
+                    let error = create_region_error(
+                        region,
+                        "retry_timeout passed while the command was queued",
+                    );
                     self.send_event(ConnectionEvent::Results(vec![index], Err(error)));
                     continue;
                 }
-                let json = match command.convert_to_json() {
-                    Ok(json) => json,
+                let (json, get_count) = match command {
+                    Ok(command) => (encode_json(&command), command.count_gets()),
                     Err(error) => {
+                        let error = ClientError::Invalid(error.to_string());
                         self.send_event(ConnectionEvent::Results(vec![index], Err(error)));
                         continue;
                     }
                 };
-                if !batch.has_capacity(&json, command.get_count) {
+                if !batch.has_capacity(&json, get_count) {
                     requests.spawn(self.clone().post_batch(std::mem::take(&mut batch)));
                 }
-                batch.push_command(index, &json, command.get_count);
+                batch.push_command(index, &json, get_count);
             }
             if batch.indexes.is_empty() {
                 continue;
@@ -310,16 +351,14 @@ fn compute_flush_time(start_times: &[Instant]) -> Instant {
     }
 }
 
-/// Waits for at least one line, and returns all that are queued.
-async fn receive_lines(
-    receiver: &mut UnboundedReceiver<Vec<Line>>,
-) -> impl Iterator<Item = Line> + use<> {
+/// Waits for at least one message, and returns all that are queued.
+async fn receive_messages(receiver: &mut UnboundedReceiver<Messages>) -> Vec<Messages> {
     let mut groups = Vec::new();
     if receiver.recv_many(&mut groups, usize::MAX).await == 0 {
         // The dispatcher is about to abort this task.
         std::future::pending::<()>().await;
     }
-    groups.into_iter().flatten()
+    groups
 }
 
 #[derive(Default)]

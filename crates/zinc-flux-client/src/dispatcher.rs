@@ -4,43 +4,35 @@
 //! number of pending commands.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use zinc_flux_api::LeaderHint;
 
-use crate::ClientError;
 use crate::connection::ConnectionEvent;
 use crate::pending::PendingCommand;
 use crate::pool::{CommandId, Pool};
-use crate::region::{Region, Retry, SharedResult};
+use crate::region::{Region, Retry, SharedResult, Step};
 use crate::routes::{NodeUrl, parse_node_url};
+use crate::submissions::SubmissionReceiver;
 use crate::transport::Transport;
 
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Failures reload the route table at most this often.
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// One step takes at most this many submissions, events and retries.
+/// One step takes at most this many events and retries.
 const MAX_STEP_LENGTH: usize = 4096;
-
-pub(crate) fn create_region_error(region: u32, cause: impl ToString) -> ClientError {
-    ClientError::Transport {
-        url: format!("the leader of region {region}"),
-        cause: cause.to_string(),
-    }
-}
-
-pub(crate) fn create_queue_timeout_error(region: u32) -> ClientError {
-    create_region_error(region, "retry_timeout passed while the command was queued")
-}
+/// A longer `retry_timeout` could overflow an `Instant`.
+const MAX_RETRY_TIMEOUT: Duration = Duration::from_hours(24 * 365);
 
 pub(crate) struct Dispatcher {
     transport: Arc<Transport>,
-    pool: Pool,
+    step: Step,
     regions: FxHashMap<u32, Region>,
     /// The regions that have had commands since the last check.
     busy_regions: FxHashSet<u32>,
@@ -49,27 +41,26 @@ pub(crate) struct Dispatcher {
     /// By their time and a serial number.
     retries: BTreeMap<(Instant, u64), Retry>,
     retry_count: u64,
-    now: Instant,
     check_time: Instant,
     route_refresh_time: Instant,
 }
 
 impl Dispatcher {
-    /// Serves `submissions` until every sender is dropped.
-    pub async fn run_dispatcher(
-        transport: Arc<Transport>,
-        mut submissions: UnboundedReceiver<PendingCommand>,
-    ) {
+    /// Serves `submissions` until its sender is dropped.
+    pub async fn run_dispatcher(transport: Arc<Transport>, submissions: SubmissionReceiver) {
         let (now, (event_sender, mut events)) = (Instant::now(), mpsc::unbounded_channel());
         let mut dispatcher = Self {
-            pool: Pool::new(transport.clone(), event_sender),
+            step: Step {
+                now,
+                pool: Pool::new(transport.clone(), event_sender),
+                finished_commands: Vec::new(),
+            },
             transport,
             regions: FxHashMap::default(),
             busy_regions: FxHashSet::default(),
             changed_regions: FxHashSet::default(),
             retries: BTreeMap::new(),
             retry_count: 0,
-            now,
             check_time: now,
             route_refresh_time: now,
         };
@@ -79,41 +70,44 @@ impl Dispatcher {
         loop {
             tokio::select! {
                 _ = events.recv_many(&mut new_events, MAX_STEP_LENGTH) => {}
-                count = submissions.recv_many(&mut new_submissions, MAX_STEP_LENGTH) => {
-                    if count == 0 {
+                is_open = poll_fn(|context| submissions.poll_commands(context, &mut new_submissions)) => {
+                    if !is_open {
                         return;
                     }
                 }
                 () = &mut timer, if dispatcher.needs_timer() => {}
             }
-            dispatcher.now = Instant::now();
+            dispatcher.step.now = Instant::now();
             for (stream_id, event) in new_events.drain(..) {
                 dispatcher.handle_event(stream_id, event);
             }
             dispatcher.queue_due_retries();
             // A reply that waits in `events` is no silence.
-            if dispatcher.now >= dispatcher.check_time && events.is_empty() {
+            if dispatcher.step.now >= dispatcher.check_time && events.is_empty() {
                 dispatcher.check_regions();
             }
             dispatcher.advance_changed_regions();
-            for command in new_submissions.drain(..) {
-                dispatcher.submit_command(command);
-            }
-            dispatcher.pool.flush_streams();
+            dispatcher.submit_commands(&mut new_submissions);
+            dispatcher.step.pool.flush_streams();
+            submissions.finish_commands(&mut dispatcher.step.finished_commands);
             let wake_time = dispatcher.schedule_wake_up();
             if wake_time != timer.deadline() {
                 timer.as_mut().reset(wake_time);
+            }
+            if submissions.has_commands() {
+                // The tasks that this step has woken may be waiting for this thread.
+                tokio::task::yield_now().await;
             }
         }
     }
 
     fn needs_timer(&self) -> bool {
-        self.pool.has_streams() || !self.retries.is_empty() || !self.busy_regions.is_empty()
+        self.step.pool.has_streams() || !self.retries.is_empty() || !self.busy_regions.is_empty()
     }
 
     fn schedule_wake_up(&mut self) -> Instant {
         if !self.busy_regions.is_empty() {
-            self.check_time = self.check_time.min(self.now + BUSY_CHECK_INTERVAL);
+            self.check_time = self.check_time.min(self.step.now + BUSY_CHECK_INTERVAL);
         }
         let first_retry = self.retries.first_key_value();
         first_retry.map_or(self.check_time, |(_, retry)| {
@@ -123,29 +117,34 @@ impl Dispatcher {
 
     /// Without the table, routes are learned from replies.
     fn refresh_routes(&mut self) {
-        if self.now >= self.route_refresh_time {
-            self.route_refresh_time = self.now + ROUTE_REFRESH_INTERVAL;
+        if self.step.now >= self.route_refresh_time {
+            self.route_refresh_time = self.step.now + ROUTE_REFRESH_INTERVAL;
             let transport = self.transport.clone();
             tokio::spawn(async move { transport.refresh_routes().await });
         }
     }
 
-    fn submit_command(&mut self, command: PendingCommand) {
-        let id = command.get_region();
-        let region = self.regions.entry(id).or_insert_with(|| {
-            let target = self.transport.routes.lock().select_node(Some(id));
-            Region::new(id, target, self.transport.config.command_attempt_timeout)
-        });
-        if region.is_idle() {
-            self.busy_regions.insert(id);
+    fn submit_commands(&mut self, commands: &mut Vec<PendingCommand>) {
+        let config = &self.transport.config;
+        let retry_deadline = self.step.now + config.retry_timeout.min(MAX_RETRY_TIMEOUT);
+        for mut command in commands.drain(..) {
+            let id = command.get_region();
+            let region = self.regions.entry(id).or_insert_with(|| {
+                let target = self.transport.routes.lock().select_node(Some(id));
+                Region::new(id, target, config.command_attempt_timeout)
+            });
+            if region.is_idle() {
+                self.busy_regions.insert(id);
+            }
+            command.start_timeouts(self.step.now, retry_deadline);
+            region.submit_command(&mut self.step, command);
         }
-        region.submit_command(self.now, &mut self.pool, command);
     }
 
     fn queue_due_retries(&mut self) {
         for _ in 0..MAX_STEP_LENGTH {
             let entry = self.retries.first_entry();
-            let Some(entry) = entry.filter(|entry| entry.get().time <= self.now) else {
+            let Some(entry) = entry.filter(|entry| entry.get().time <= self.step.now) else {
                 return;
             };
             let retry = entry.remove();
@@ -157,11 +156,11 @@ impl Dispatcher {
     }
 
     fn handle_event(&mut self, stream_id: u64, event: ConnectionEvent) {
-        let Some(url) = self.pool.get_url(stream_id).cloned() else {
+        let Some(url) = self.step.pool.get_url(stream_id).cloned() else {
             return;
         };
         if !matches!(event, ConnectionEvent::Closed(_)) {
-            self.pool.record_reply(self.now, stream_id);
+            self.step.pool.record_reply(self.step.now, stream_id);
         }
         match event {
             ConnectionEvent::Alive => {}
@@ -169,14 +168,14 @@ impl Dispatcher {
             ConnectionEvent::Results(indexes, result) => {
                 let result = result.map_err(Arc::new);
                 for index in indexes {
-                    if let Some(id) = self.pool.take_command_id(stream_id, index) {
+                    if let Some(id) = self.step.pool.take_command_id(stream_id, index) {
                         self.finish_attempt(id, (stream_id, &url), &result);
                     }
                 }
             }
             ConnectionEvent::Closed(error) => {
                 let result = Err(Arc::new(error));
-                for id in self.pool.remove_stream(self.now, stream_id) {
+                for id in self.step.pool.remove_stream(self.step.now, stream_id) {
                     self.finish_attempt(id, (stream_id, &url), &result);
                 }
             }
@@ -189,7 +188,7 @@ impl Dispatcher {
             && let Some(region) = self.regions.get_mut(&hint.region)
             && let Ok(mut url) = parse_node_url(&hint.url)
         {
-            if self.pool.is_suspected(self.now, &url) {
+            if self.step.pool.is_suspected(self.step.now, &url) {
                 url = sender_url.clone();
             }
             self.transport.routes.lock().set_leader(hint.region, &url);
@@ -199,7 +198,8 @@ impl Dispatcher {
 
     fn finish_attempt(&mut self, id: CommandId, stream: (u64, &NodeUrl), result: &SharedResult) {
         let region = get_region(&mut self.regions, id.region);
-        if let Some(retry) = region.finish_attempt(self.now, id.serial_number, stream, result) {
+        if let Some(retry) = region.finish_attempt(&mut self.step, id.serial_number, stream, result)
+        {
             self.retry_count += 1;
             self.retries.insert((retry.time, self.retry_count), retry);
         }
@@ -208,14 +208,17 @@ impl Dispatcher {
 
     /// Silence counts only until the check was due, because a starved client has not read its replies.
     fn check_regions(&mut self) {
-        let due_time = std::mem::replace(&mut self.check_time, self.now + IDLE_CHECK_INTERVAL);
-        self.pool.check_streams(due_time);
+        let due_time = std::mem::replace(&mut self.check_time, self.step.now + IDLE_CHECK_INTERVAL);
+        self.step.pool.check_streams(due_time);
         let mut busy_regions = std::mem::take(&mut self.busy_regions);
         busy_regions.retain(|&id| {
             get_region(&mut self.regions, id).check_silence(due_time);
             self.advance_region(id);
             let region = get_region(&mut self.regions, id);
-            region.repeat_stragglers(self.now, &mut self.pool);
+            region.repeat_stragglers(self.step.now, &mut self.step.pool);
+            if region.is_idle() {
+                region.shrink_queues();
+            }
             !region.is_idle()
         });
         self.busy_regions = busy_regions;
@@ -234,9 +237,13 @@ impl Dispatcher {
         let region = get_region(&mut self.regions, id);
         let has_target_failed = region.has_target_failed();
         if has_target_failed {
-            region.change_target(self.now, &mut self.pool, &mut self.transport.routes.lock());
+            region.change_target(
+                self.step.now,
+                &mut self.step.pool,
+                &mut self.transport.routes.lock(),
+            );
         }
-        region.send_queued_commands(self.now, &mut self.pool);
+        region.send_queued_commands(&mut self.step);
         if has_target_failed {
             self.refresh_routes();
         }

@@ -32,6 +32,20 @@ pub enum ClientError {
     },
 }
 
+pub(crate) fn create_region_error(region: u32, cause: impl ToString) -> ClientError {
+    ClientError::Transport {
+        url: format!("the leader of region {region}"),
+        cause: cause.to_string(),
+    }
+}
+
+pub(crate) fn create_unknown_outcome(key: CommandKey, cause: ClientError) -> ClientError {
+    ClientError::OutcomeUnknown {
+        key,
+        cause: cause.into(),
+    }
+}
+
 fn describe_key(key: CommandKey) -> String {
     match key.0 {
         0 => String::new(),

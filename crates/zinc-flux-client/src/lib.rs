@@ -5,19 +5,22 @@
 //! Start with [`Client::new`] and [`Client::execute_operations`].
 
 mod admin;
-mod capacity;
 mod commands;
+mod completion;
 mod config;
 mod connection;
 mod dispatcher;
 mod error;
 mod idle_timeout;
 mod pending;
+mod pipeline;
 mod pool;
 mod reads;
 mod region;
 mod routes;
+mod serial_map;
 mod status;
+mod submissions;
 mod topology;
 mod transport;
 mod window;
@@ -27,6 +30,7 @@ use std::sync::Arc;
 pub use commands::generate_command_key;
 pub use config::ClientConfig;
 pub use error::ClientError;
+pub use pipeline::Pipeline;
 pub use reads::ChangeStream;
 pub use status::NodeReachability;
 pub use zinc_flux_api as api;

@@ -3,57 +3,123 @@
 //! Invariant: every attempt has the same key and region, and a failure is reported as definite only
 //! if no attempt can have taken effect.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use smallvec::SmallVec;
 use tokio::time::Instant;
-use zinc_flux_api::CommandKey;
+use zinc_flux_api::limits::MAX_BODY_BYTES;
+use zinc_flux_api::{Command, CommandKey, binary};
 
-use crate::ClientError;
-use crate::capacity::Permit;
-use crate::connection::{Attempt, AttemptResult, EncodedCommand};
+use crate::completion::{Completion, Outcome};
+use crate::error::{ClientError, create_region_error, create_unknown_outcome};
 use crate::transport::{INITIAL_BACKOFF, MAX_BACKOFF};
 
 /// An overloaded region's commands are shed after this time, unless an attempt may have run. A key
 /// that is first admitted after 10 s can get 410, which leaves the outcome unknown.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_secs(5);
 
+/// The message of a command that requires an account and has one move fits.
+const INLINE_MESSAGE_BYTES: usize = 80;
+/// Leaves space for the envelope of a JSON batch. No valid command is nearly as large.
+pub(crate) const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - r#"{"commands":[]}"#.len();
+
+thread_local! {
+    static ENCODING_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+pub(crate) struct EncodedCommand {
+    pub region: u32,
+    pub get_count: u32,
+    pub message: SmallVec<[u8; INLINE_MESSAGE_BYTES]>,
+}
+
+impl EncodedCommand {
+    #[inline]
+    pub fn new(command: &Command) -> Result<Self, ClientError> {
+        let key = command.key;
+        if uuid::Uuid::from_u128(key.0).get_version_num() != 7 {
+            return Err(ClientError::Invalid(format!("key {key} is not a UUIDv7")));
+        }
+        let message = ENCODING_BUFFER.with_borrow_mut(|buffer| {
+            buffer.clear();
+            binary::encode_command(command, buffer);
+            match buffer.len() <= INLINE_MESSAGE_BYTES {
+                true => SmallVec::from_slice(buffer),
+                false => SmallVec::from_vec(std::mem::take(buffer)),
+            }
+        });
+        if message.len() > MAX_COMMAND_BYTES {
+            return Err(ClientError::Invalid(format!(
+                "the command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
+                message.len()
+            )));
+        }
+        Ok(Self {
+            region: command.region,
+            get_count: command.count_gets() as u32,
+            message,
+        })
+    }
+
+    fn get_key(&self) -> CommandKey {
+        // The key follows the length and the region.
+        let bytes = self.message[binary::LENGTH_BYTES + size_of::<u32>()..].first_chunk();
+        CommandKey(u128::from_be_bytes(*bytes.expect("a message has a key")))
+    }
+}
+
+/// A command whose outcome is about to be sent.
+pub(crate) struct FinishedCommand {
+    pub region: u32,
+    pub completion: Completion,
+    pub outcome: Outcome,
+}
+
+/// Dropping it, as the end of the runtime does, reports an unknown outcome.
 pub(crate) struct PendingCommand {
-    command: Arc<EncodedCommand>,
-    key: CommandKey,
-    start_time: Instant,
+    pub command: EncodedCommand,
+    /// When the dispatcher received the command.
+    start_time: Option<Instant>,
     /// No attempt starts after this time. `None` permits exactly one, at any time.
     retry_deadline: Option<Instant>,
     /// The commands of one reply share their error.
     latest_error: Option<Arc<ClientError>>,
+    permits_retries: bool,
     may_have_executed: bool,
     backoff_count: u8,
-    sender: oneshot::Sender<AttemptResult>,
-    permit: Permit,
+    completion: Option<Completion>,
+}
+
+impl Drop for PendingCommand {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(completion) = self.completion.take() {
+            let cause = create_region_error(self.get_region(), "the client's runtime has ended");
+            completion.send_outcome(Err(create_unknown_outcome(self.command.get_key(), cause)));
+        }
+    }
 }
 
 impl PendingCommand {
-    pub fn new(
-        command: EncodedCommand,
-        key: CommandKey,
-        retry_timeout: Option<Duration>,
-        permit: Permit,
-    ) -> (Self, oneshot::Receiver<AttemptResult>) {
-        const MAX_TIMEOUT: Duration = Duration::from_hours(24 * 365);
-        let (start_time, (sender, receiver)) = (Instant::now(), oneshot::channel());
-        let command = Self {
-            command: Arc::new(command),
-            key,
-            start_time,
-            retry_deadline: retry_timeout.map(|timeout| start_time + timeout.min(MAX_TIMEOUT)),
+    #[inline]
+    pub fn new(command: EncodedCommand, permits_retries: bool, completion: Completion) -> Self {
+        Self {
+            command,
+            start_time: None,
+            retry_deadline: None,
             latest_error: None,
+            permits_retries,
             may_have_executed: false,
             backoff_count: 0,
-            sender,
-            permit,
-        };
-        (command, receiver)
+            completion: Some(completion),
+        }
+    }
+
+    pub fn start_timeouts(&mut self, now: Instant, retry_deadline: Instant) {
+        self.start_time = Some(now);
+        self.retry_deadline = self.permits_retries.then_some(retry_deadline);
     }
 
     pub fn get_region(&self) -> u32 {
@@ -64,25 +130,26 @@ impl PendingCommand {
         self.command.get_count > 0
     }
 
-    pub fn create_attempt(&self) -> Attempt {
-        Attempt {
-            command: self.command.clone(),
-            deadline: self.retry_deadline,
-        }
+    pub fn get_retry_deadline(&self) -> Option<Instant> {
+        self.retry_deadline
+    }
+
+    fn has_caller_left(&self) -> bool {
+        self.completion.as_ref().is_none_or(Completion::is_closed)
     }
 
     /// Returns the time after which no attempt starts, unless that has come or the caller has left.
     pub fn find_retry_deadline(&self, now: Instant) -> Option<Instant> {
-        (self.retry_deadline).filter(|&deadline| now < deadline && !self.sender.is_closed())
+        (self.retry_deadline).filter(|&deadline| now < deadline && !self.has_caller_left())
     }
 
     /// Returns whether the command must leave its region's queue unsent.
     pub fn is_expired(&self, now: Instant, is_region_overloaded: bool) -> bool {
-        self.sender.is_closed()
+        self.has_caller_left()
             || self.retry_deadline.is_some_and(|deadline| now >= deadline)
             || (is_region_overloaded
                 && !self.may_have_executed
-                && now >= self.start_time + MAX_OVERLOAD_WAIT)
+                && (self.start_time).is_some_and(|time| now >= time + MAX_OVERLOAD_WAIT))
     }
 
     pub fn record_error(&mut self, error: &Arc<ClientError>) {
@@ -106,27 +173,23 @@ impl PendingCommand {
         delay
     }
 
-    /// Reports a result that covers every attempt.
-    pub fn send_result(self, result: AttemptResult) {
-        drop(self.permit);
-        // The caller may have dropped its future.
-        let _ = self.sender.send(result);
+    /// Ends the command with an `outcome` that covers every attempt.
+    #[inline]
+    pub fn finish_with_outcome(mut self, outcome: Outcome) -> FinishedCommand {
+        FinishedCommand {
+            region: self.get_region(),
+            completion: self.completion.take().expect("a command ends once"),
+            outcome,
+        }
     }
 
-    /// Reports the latest error, or [`ClientError::QueueFull`] if there was no attempt.
-    pub fn send_failure(mut self) {
+    /// Ends the command with the latest error, or [`ClientError::QueueFull`] if there was no attempt.
+    pub fn finish_with_failure(mut self) -> FinishedCommand {
         let cause = (self.latest_error.take()).map_or(ClientError::QueueFull, Arc::unwrap_or_clone);
         let error = match self.may_have_executed {
-            true => create_unknown_outcome(self.key, cause),
+            true => create_unknown_outcome(self.command.get_key(), cause),
             false => cause,
         };
-        self.send_result(Err(error));
-    }
-}
-
-pub(crate) fn create_unknown_outcome(key: CommandKey, cause: ClientError) -> ClientError {
-    ClientError::OutcomeUnknown {
-        key,
-        cause: cause.into(),
+        self.finish_with_outcome(Err(error))
     }
 }

@@ -13,8 +13,10 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 
-use crate::connection::{Attempt, Connection, ConnectionEvent, Line};
+use crate::connection::{Connection, ConnectionEvent, Messages};
+use crate::pending::PendingCommand;
 use crate::routes::NodeUrl;
+use crate::serial_map::SerialMap;
 use crate::transport::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, Transport, create_transport_error};
 
 /// A connection with unanswered commands is pinged after this much silence.
@@ -33,12 +35,11 @@ pub(super) struct CommandId {
 
 struct Stream {
     url: NodeUrl,
-    sender: UnboundedSender<Vec<Line>>,
+    sender: UnboundedSender<Messages>,
     task: AbortHandle,
-    unsent_lines: Vec<Line>,
-    next_index: u64,
+    unsent_messages: Messages,
     /// The ID and the get count of each unanswered command, by its number on the connection.
-    command_ids: FxHashMap<u64, (CommandId, usize)>,
+    command_ids: SerialMap<(CommandId, usize)>,
     unanswered_get_count: usize,
     /// The region that owns this overflow stream, or `None` for the node's main stream.
     overflow_region: Option<u32>,
@@ -60,7 +61,7 @@ pub(super) struct Pool {
     /// The main stream of each node.
     stream_ids: FxHashMap<NodeUrl, u64>,
     last_id: u64,
-    /// The streams with unsent lines.
+    /// The streams with unsent messages.
     dirty_ids: Vec<u64>,
     /// The nodes that have not answered since their connection failed at the given time.
     failure_times: FxHashMap<NodeUrl, Instant>,
@@ -127,9 +128,8 @@ impl Pool {
             url: url.clone(),
             sender,
             task: tokio::spawn(connection.run_connection(receiver)).abort_handle(),
-            unsent_lines: Vec::new(),
-            next_index: 0,
-            command_ids: FxHashMap::default(),
+            unsent_messages: Messages::default(),
+            command_ids: SerialMap::new(),
             unanswered_get_count: 0,
             overflow_region: None,
             activity_time: now,
@@ -139,21 +139,22 @@ impl Pool {
         self.last_id
     }
 
-    /// Queues `attempt` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
+    /// Queues an attempt at `pending_command` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
     /// and returns the ID of its stream.
+    #[inline]
     pub fn send_command(
         &mut self,
         now: Instant,
         url: &NodeUrl,
         serial_number: u64,
-        attempt: Attempt,
+        pending_command: &PendingCommand,
     ) -> u64 {
-        let command = &attempt.command;
+        let command = &pending_command.command;
         let id = CommandId {
             region: command.region,
             serial_number,
         };
-        let (mut stream_id, get_count) = (self.open_stream(now, url), command.get_count);
+        let (mut stream_id, get_count) = (self.open_stream(now, url), command.get_count as usize);
         let overflows = get_count > 0
             && self.streams[&stream_id].unanswered_get_count + get_count >= MAX_BATCH_GET_COUNT;
         if overflows {
@@ -167,15 +168,13 @@ impl Pool {
             stream.activity_time = now;
             stream.overflow_region = overflows.then_some(command.region);
         }
-        if stream.unsent_lines.is_empty() {
+        if stream.unsent_messages.bytes.is_empty() {
             self.dirty_ids.push(stream_id);
         }
-        stream.unsent_lines.push(Some(attempt));
-        stream
-            .command_ids
-            .insert(stream.next_index, (id, get_count));
+        (stream.unsent_messages.bytes).extend_from_slice(&command.message);
+        (stream.unsent_messages.deadlines).push(pending_command.get_retry_deadline());
+        stream.command_ids.push((id, get_count));
         stream.unanswered_get_count += get_count;
-        stream.next_index += 1;
         stream_id
     }
 
@@ -183,7 +182,7 @@ impl Pool {
         for id in self.dirty_ids.drain(..) {
             if let Some(stream) = self.streams.get_mut(&id) {
                 // A task that has ended has reported that its connection is closed.
-                let _ = stream.sender.send(std::mem::take(&mut stream.unsent_lines));
+                let _ = stream.sender.send(stream.unsent_messages.take_contents());
             }
         }
     }
@@ -200,21 +199,21 @@ impl Pool {
     /// Returns the ID of the command that has the number `index` on a stream.
     pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<CommandId> {
         let stream = self.streams.get_mut(&stream_id)?;
-        let (id, get_count) = stream.command_ids.remove(&index)?;
+        let (id, get_count) = stream.command_ids.remove(index)?;
         stream.unanswered_get_count -= get_count;
         Some(id)
     }
 
     /// Removes a failed stream, and returns the IDs of its unanswered commands.
     pub fn remove_stream(&mut self, now: Instant, stream_id: u64) -> Vec<CommandId> {
-        let Some(stream) = self.streams.remove(&stream_id) else {
+        let Some(mut stream) = self.streams.remove(&stream_id) else {
             return Vec::new();
         };
         if stream.overflow_region.is_none() {
             self.stream_ids.remove(&stream.url);
             self.failure_times.insert(stream.url.clone(), now);
         }
-        stream.command_ids.values().map(|&(id, _)| id).collect()
+        stream.command_ids.take_values().map(|(id, _)| id).collect()
     }
 
     /// Returns whether the node at `url` has failed or is silent. It probes a failed one.
@@ -242,7 +241,7 @@ impl Pool {
                 }
             } else if silence >= MIN_SILENCE && !stream.is_pinged {
                 stream.is_pinged = true;
-                let _ = stream.sender.send(vec![None]);
+                let _ = stream.sender.send(Messages::create_ping());
             } else if silence >= ping_timeout {
                 let cause = std::io::Error::other(format!("silent for {ping_timeout:?}"));
                 let error = create_transport_error(&stream.url, &cause);

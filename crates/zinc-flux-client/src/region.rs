@@ -4,8 +4,7 @@
 //! gets no duplicates. The earlier attempt stays open, and the first final result counts. No call
 //! visits more than [`MAX_SCAN_LENGTH`] commands that it neither sends nor ends.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +13,11 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use zinc_flux_api::{CommandResult, Problem};
 
-use crate::ClientError;
-use crate::pending::PendingCommand;
+use crate::error::ClientError;
+use crate::pending::{FinishedCommand, PendingCommand};
 use crate::pool::{MIN_SILENCE, Pool};
 use crate::routes::{NodeUrl, Routes};
+use crate::serial_map::SerialMap;
 use crate::window::Window;
 
 /// A region counts as silent after this multiple of its latest reply time.
@@ -49,13 +49,19 @@ pub(crate) struct Retry {
     has_slot: bool,
 }
 
+/// What the regions use and produce in one step of the dispatcher.
+pub(crate) struct Step {
+    pub now: Instant,
+    pub pool: Pool,
+    pub finished_commands: Vec<FinishedCommand>,
+}
+
 pub(crate) struct Region {
     id: u32,
     target: NodeUrl,
     window: Window,
     /// The commands with an open attempt, by an ID that grows with their first one.
-    sent_commands: BTreeMap<u64, SentCommand>,
-    next_id: u64,
+    sent_commands: SerialMap<SentCommand>,
     /// Commands that wait for a slot. Those that have had an attempt go first.
     retry_queue: VecDeque<PendingCommand>,
     new_queue: VecDeque<PendingCommand>,
@@ -82,8 +88,7 @@ impl Region {
             id,
             target,
             window: Window::new(),
-            sent_commands: BTreeMap::new(),
-            next_id: 0,
+            sent_commands: SerialMap::new(),
             retry_queue: VecDeque::new(),
             new_queue: VecDeque::new(),
             max_silence,
@@ -102,10 +107,20 @@ impl Region {
         self.sent_commands.is_empty() && self.retry_queue.is_empty() && self.new_queue.is_empty()
     }
 
-    pub fn submit_command(&mut self, now: Instant, pool: &mut Pool, command: PendingCommand) {
-        self.send_queued_commands(now, pool);
+    /// Releases the memory that an earlier burst has needed.
+    pub fn shrink_queues(&mut self) {
+        self.sent_commands.shrink_to_fit();
+        self.retry_queue.shrink_to_fit();
+        self.new_queue.shrink_to_fit();
+    }
+
+    #[inline]
+    pub fn submit_command(&mut self, step: &mut Step, command: PendingCommand) {
+        if !self.retry_queue.is_empty() || !self.new_queue.is_empty() {
+            self.send_queued_commands(step);
+        }
         if self.window.has_free_slot() {
-            self.send_command(now, pool, command);
+            self.send_command(step, command);
         } else {
             self.new_queue.push_back(command);
         }
@@ -119,7 +134,8 @@ impl Region {
     }
 
     /// Fills the window from the queues, and fails the expired commands at their heads.
-    pub fn send_queued_commands(&mut self, now: Instant, pool: &mut Pool) {
+    pub fn send_queued_commands(&mut self, step: &mut Step) {
+        let now = step.now;
         let is_overloaded =
             (self.not_admitted_time).is_some_and(|time| now < time + OVERLOAD_DURATION);
         loop {
@@ -127,65 +143,64 @@ impl Region {
                 while let Some(command) =
                     queue.pop_front_if(|command| command.is_expired(now, is_overloaded))
                 {
-                    command.send_failure();
+                    step.finished_commands.push(command.finish_with_failure());
                 }
             }
             if !self.window.has_free_slot() {
                 return;
             }
             match (self.retry_queue.pop_front()).or_else(|| self.new_queue.pop_front()) {
-                Some(command) => self.send_command(now, pool, command),
+                Some(command) => self.send_command(step, command),
                 None => return,
             }
         }
     }
 
-    fn send_command(&mut self, now: Instant, pool: &mut Pool, command: PendingCommand) {
+    #[inline]
+    fn send_command(&mut self, step: &mut Step, command: PendingCommand) {
         self.window.acquire_slot();
-        self.silence_start.get_or_insert(now);
-        let stream_id =
-            pool.send_command(now, &self.target, self.next_id, command.create_attempt());
-        let attempts = [(stream_id, now)].into();
-        (self.sent_commands).insert(self.next_id, SentCommand { command, attempts });
-        self.next_id += 1;
+        self.silence_start.get_or_insert(step.now);
+        let id = self.sent_commands.get_next_id();
+        let stream_id = (step.pool).send_command(step.now, &self.target, id, &command);
+        let attempts = [(stream_id, step.now)].into();
+        self.sent_commands.push(SentCommand { command, attempts });
     }
 
     /// Handles the `result` that the node at `url` has given to command `id` on a stream. Returns the
     /// command if it needs another attempt.
     pub fn finish_attempt(
         &mut self,
-        now: Instant,
+        step: &mut Step,
         id: u64,
         (stream_id, url): (u64, &NodeUrl),
         result: &SharedResult,
     ) -> Option<Retry> {
+        let now = step.now;
         let is_silent = result.is_err() && self.is_silent(now);
-        let Entry::Occupied(mut entry) = self.sent_commands.entry(id) else {
-            return None;
-        };
-        let attempts = &mut entry.get_mut().attempts;
+        let SentCommand { command, attempts } = self.sent_commands.get_mut(id)?;
         let index = attempts.iter().position(|attempt| attempt.0 == stream_id)?;
         let (_, start_time) = attempts.swap_remove(index);
         let error = match result {
             Err(error) if error.is_retryable() => error,
             _ => {
-                report_result(entry.remove(), result);
+                let command = self.sent_commands.remove(id)?;
+                step.finished_commands.push(finish_command(command, result));
                 self.record_result(now, now - start_time, url);
                 return None;
             }
         };
-        entry.get_mut().command.record_error(error);
+        command.record_error(error);
         let problem = error.as_problem();
         let is_refused = error.get_status() == Some(429);
         let is_overloaded = problem.is_some_and(|problem| problem.code == "overloaded");
         // An overloaded leader is still the best node. If it is cut off, the silence shows that.
         self.has_target_failed |=
             !is_refused && (!is_overloaded || is_silent) && self.target == *url;
-        let has_open_attempt = !entry.get().attempts.is_empty();
+        let has_open_attempt = !attempts.is_empty();
         if has_open_attempt && !is_refused {
             return None;
         }
-        let mut command = entry.remove().command;
+        let mut command = self.sent_commands.remove(id)?.command;
         if has_open_attempt {
             command.abandon_attempt();
         }
@@ -194,7 +209,7 @@ impl Region {
         }
         // A region that cannot retain more read values still executes the other commands.
         let is_congested = is_refused || (is_overloaded && !command.has_gets());
-        self.plan_retry(now, command, problem.filter(|_| is_congested))
+        self.plan_retry(step, command, problem.filter(|_| is_congested))
     }
 
     fn record_result(&mut self, now: Instant, reply_duration: Duration, url: &NodeUrl) {
@@ -210,10 +225,11 @@ impl Region {
     /// `refusal` is the latest attempt's problem, if load has caused it.
     fn plan_retry(
         &mut self,
-        now: Instant,
+        step: &mut Step,
         mut command: PendingCommand,
         refusal: Option<&Problem>,
     ) -> Option<Retry> {
+        let now = step.now;
         let delay = match refusal {
             None => command.advance_backoff(),
             Some(problem) => {
@@ -235,7 +251,7 @@ impl Region {
             if self.sent_commands.is_empty() {
                 self.silence_start = None;
             }
-            command.send_failure();
+            step.finished_commands.push(command.finish_with_failure());
             return None;
         };
         // A stated delay is a minimum.
@@ -272,13 +288,13 @@ impl Region {
             }
         }
         self.silence_start = (!self.sent_commands.is_empty()).then_some(now);
-        (self.straggler_ids, self.probe_count) = (0..self.next_id, 0);
+        (self.straggler_ids, self.probe_count) = (0..self.sent_commands.get_next_id(), 0);
         self.has_target_failed = false;
     }
 
     pub fn set_target(&mut self, url: NodeUrl) {
         if self.target != url {
-            (self.target, self.straggler_ids) = (url, 0..self.next_id);
+            (self.target, self.straggler_ids) = (url, 0..self.sent_commands.get_next_id());
             self.has_target_failed = false;
         }
     }
@@ -292,11 +308,14 @@ impl Region {
             return;
         }
         let stragglers = self.sent_commands.range_mut(self.straggler_ids.clone());
-        for (scan_length, (&id, SentCommand { command, attempts })) in stragglers.enumerate() {
+        for (scan_length, (id, sent_command)) in stragglers.enumerate() {
             self.straggler_ids.start = id;
             if scan_length == MAX_SCAN_LENGTH {
                 return;
             }
+            let Some(SentCommand { command, attempts }) = sent_command else {
+                continue;
+            };
             let is_at_target =
                 |attempt: &(u64, Instant)| pool.get_url(attempt.0) == Some(&self.target);
             if command.find_retry_deadline(now).is_none() || attempts.iter().any(is_at_target) {
@@ -309,7 +328,7 @@ impl Region {
             if must_wait {
                 return;
             }
-            let stream_id = pool.send_command(now, &self.target, id, command.create_attempt());
+            let stream_id = pool.send_command(now, &self.target, id, command);
             attempts.push((stream_id, now));
             self.probe_count += 1;
         }
@@ -318,22 +337,23 @@ impl Region {
 }
 
 /// Ends a command with a `result` that permits no retry.
-fn report_result(sent_command: SentCommand, result: &SharedResult) {
+#[inline]
+fn finish_command(sent_command: SentCommand, result: &SharedResult) -> FinishedCommand {
     let SentCommand {
         mut command,
         attempts,
     } = sent_command;
     match result {
-        Ok(result) => command.send_result(Ok(result.clone())),
+        Ok(result) => command.finish_with_outcome(Ok(result.clone())),
         Err(error) if error.as_problem().is_some_and(Problem::is_final_outcome) => {
-            command.send_result(Err(ClientError::clone(error)));
+            command.finish_with_outcome(Err(ClientError::clone(error)))
         }
         Err(error) => {
             command.record_error(error);
             if !attempts.is_empty() {
                 command.abandon_attempt();
             }
-            command.send_failure();
+            command.finish_with_failure()
         }
     }
 }

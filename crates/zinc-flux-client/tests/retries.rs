@@ -175,6 +175,86 @@ async fn a_command_behind_unanswered_batches_is_not_sent_after_the_retry_timeout
     }
 }
 
+fn create_command(client: &Client, region: u32) -> Command {
+    Command {
+        region,
+        key: client.generate_key(region),
+        operations: vec![],
+    }
+}
+
+#[tokio::test]
+async fn a_batch_beyond_the_capacity_returns_each_outcome_at_its_index() {
+    for upgrade_status in [SWITCHING_PROTOCOLS, 403] {
+        let get_status = |command: &Command| Some([200, 409, 422][command.region as usize]);
+        let mut config = start_mock_node(upgrade_status, get_status).await;
+        config.max_pending_command_count = 16;
+        let client = Client::new(config).unwrap();
+        let mut commands = Vec::from_iter((0..200).map(|index| create_command(&client, index % 3)));
+        commands[199].key.0 = 1;
+        let mut outcomes = client.execute_commands(&commands).await;
+        assert!(matches!(outcomes.pop(), Some(Err(ClientError::Invalid(_)))));
+        let statuses = (outcomes.iter()).map(|outcome| {
+            outcome
+                .as_ref()
+                .map_or_else(ClientError::get_status, |_| Some(200))
+        });
+        assert!(statuses.eq(commands[..199].iter().map(get_status)));
+    }
+}
+
+#[tokio::test]
+async fn a_pipeline_keeps_the_outcomes_that_its_caller_has_not_consumed() {
+    let client = Client::new(start_mock_node(SWITCHING_PROTOCOLS, |_| Some(200)).await).unwrap();
+    let (mut pipeline, mut contexts) = (client.create_pipeline(), Vec::new());
+    for context in 0..100 {
+        (pipeline.submit_command(&create_command(&client, 0), context)).unwrap();
+        if context % 3 == 2 {
+            contexts.push(pipeline.receive_outcomes().await.next().unwrap().0);
+        }
+    }
+    while !pipeline.is_empty() {
+        contexts.extend(pipeline.receive_outcomes().await.map(|outcome| outcome.0));
+    }
+    assert_eq!(contexts, Vec::from_iter(0..100));
+    assert_eq!(pipeline.receive_outcomes().await.count(), 0);
+}
+
+#[test]
+fn the_end_of_a_runtime_leaves_outcomes_unknown_and_the_client_usable() {
+    let create_runtime = || {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().build().unwrap()
+    };
+    let (runtime, first_runtime) = (create_runtime(), create_runtime());
+    let mut config = runtime.block_on(start_mock_node(SWITCHING_PROTOCOLS, |_| Some(200)));
+    config.max_pending_command_count = 2;
+    let client = Client::new(config).unwrap();
+    let (mut pipeline, mut keys) = (client.create_pipeline(), Vec::new());
+    // The dispatcher takes the first command, and the second stays in its queue.
+    for is_taken in [true, false] {
+        first_runtime.block_on(async {
+            let command = create_command(&client, 0);
+            pipeline.submit_command(&command, command.key).unwrap();
+            keys.push(command.key);
+            if is_taken {
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+    drop(first_runtime);
+    runtime.block_on(async {
+        for (expected_key, outcome) in pipeline.receive_outcomes().await {
+            assert!(
+                matches!(outcome, Err(ClientError::OutcomeUnknown { key, .. }) if key == expected_key)
+            );
+            keys.retain(|&key| key != expected_key);
+        }
+        assert_eq!(keys, []);
+        assert_eq!(client.execute_operations(0, vec![]).await.unwrap().tick, 1);
+    });
+}
+
 #[tokio::test]
 async fn an_admitted_command_keeps_its_capacity_between_attempts() {
     let attempt_count = AtomicUsize::new(0);
