@@ -36,5 +36,5 @@ pub use frame_loop::{DueTick, FrameLoop};
 pub use generator::{GeneratorTimer, TickGenerator};
 pub use history::Observation;
 pub use plan::{NodeTiming, Plan};
-pub use players::{PlayerOptions, PlayerRequest, Players};
+pub use players::{PlayerCommand, PlayerOptions, PlayerRequest, Players};
 pub use report::{Report, ReportBuilder};

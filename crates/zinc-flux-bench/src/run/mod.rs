@@ -12,6 +12,8 @@ mod latency_limit;
 mod leaders;
 mod local_nodes;
 mod merger;
+mod operations;
+mod player_task;
 mod players;
 mod probes;
 mod process;

@@ -19,37 +19,41 @@ pub fn classify_reply(reply: &Reply) -> ReplyOutcome {
     }
 }
 
-/// Fails if the cluster rejects `command` as invalid. With `may_shed`, it ends when the client
-/// sheds the command, unless an earlier attempt may have been executed.
+/// Returns `None` if the command with `key` must be sent again after this `reply`, and fails if the
+/// cluster rejects it as invalid. `may_shed` becomes false once an attempt may have been executed.
+#[inline]
+pub fn find_final_reply(
+    region: u32,
+    key: api::CommandKey,
+    reply: Reply,
+    may_shed: &mut bool,
+) -> anyhow::Result<Option<Reply>> {
+    let error = match reply {
+        Ok(result) => return Ok(Some(Ok(result))),
+        Err(ClientError::OutcomeUnknown { cause, .. }) => *cause,
+        Err(error) if *may_shed && error.is_shed() => return Ok(Some(Err(error))),
+        Err(error) => error,
+    };
+    *may_shed = false;
+    match error.get_status() {
+        Some(409 | 410) => Ok(Some(Err(error))),
+        // The key is ahead of a leader whose wall clock has stepped back.
+        Some(400) => Ok(None),
+        _ if error.is_shed() || error.is_retryable() => Ok(None),
+        _ => bail!("command {key} in region {region}: {error}"),
+    }
+}
+
+/// Repeats `command` until it has a final reply, also if it is shed.
 pub async fn submit_command(
     client: &Client,
     command: &api::Command,
     retry_delay: Duration,
-    mut may_shed: bool,
 ) -> anyhow::Result<Reply> {
     loop {
-        let error = match client.execute_command(command).await {
-            Ok(result) => return Ok(Ok(result)),
-            Err(ClientError::OutcomeUnknown { cause, .. }) => {
-                may_shed = false;
-                *cause
-            }
-            Err(error) if may_shed && error.is_shed() => return Ok(Err(error)),
-            Err(error) => {
-                may_shed = false;
-                error
-            }
-        };
-        match error.get_status() {
-            Some(409 | 410) => return Ok(Err(error)),
-            // The key is ahead of a leader whose wall clock has stepped back.
-            Some(400) => {}
-            _ if error.is_shed() || error.is_retryable() => {}
-            _ => bail!(
-                "command {} in region {}: {error}",
-                command.key,
-                command.region
-            ),
+        let reply = client.execute_command(command).await;
+        if let Some(reply) = find_final_reply(command.region, command.key, reply, &mut false)? {
+            return Ok(reply);
         }
         sleep(retry_delay).await;
     }

@@ -51,6 +51,14 @@ pub struct PlayerRequest {
     pub observation: Option<Observation>,
 }
 
+/// A command of a player, in a form that needs no allocation.
+#[derive(Clone, Copy, Debug)]
+pub struct PlayerCommand {
+    /// What to record before the first attempt.
+    pub observation: CommandObservation,
+    requires_account: bool,
+}
+
 #[derive(Clone)]
 struct Player {
     account: AccountId,
@@ -64,10 +72,9 @@ struct Player {
 }
 
 struct PendingCommand {
-    observation: CommandObservation,
+    command: PlayerCommand,
     /// `None` for an acceptance on behalf of another shard's player.
     player_index: Option<usize>,
-    requires_account: bool,
     /// The attempts that have been sent and have not got `NotAdmitted`.
     open_attempt_count: u32,
 }
@@ -79,8 +86,8 @@ pub struct Players {
     quiet_group: Option<QuietGroup>,
     options: PlayerOptions,
     rng: Rng,
-    /// Like those of the clients, the keys are consecutive.
-    keys: KeySequence,
+    /// Like those of the clients, the keys of each region are consecutive.
+    keys: FxHashMap<RegionId, KeySequence>,
     players: Vec<Player>,
     distribution: Distribution,
     /// The indexes of the players whose first command of the launch is still due.
@@ -91,7 +98,7 @@ pub struct Players {
     retry_timeout: Duration,
     pending_commands: FxHashMap<CommandKey, PendingCommand>,
     retries: VecDeque<(Duration, CommandKey)>,
-    duplicate: Option<(Duration, PlayerRequest)>,
+    duplicate: Option<(Duration, PlayerCommand)>,
     /// The region, account and action of the acceptances that take the next arrivals.
     acceptances: VecDeque<(RegionId, AccountId, PlayerAction)>,
 }
@@ -159,7 +166,7 @@ impl Players {
             players,
             next_arrival: None,
             pending_commands: FxHashMap::default(),
-            keys: KeySequence::default(),
+            keys: FxHashMap::default(),
             retries: VecDeque::new(),
             acceptances: VecDeque::new(),
             duplicate: None,
@@ -219,8 +226,27 @@ impl Players {
 
     /// Returns the next request that is due at run time `now`.
     pub fn poll_request(&mut self, now: Duration) -> Option<PlayerRequest> {
+        let (command, is_new) = self.poll_command(now)?;
+        let own_token = self
+            .quiet_group
+            .as_ref()
+            .filter(|group| group.has_own_token);
+        Some(PlayerRequest {
+            region: command.observation.region,
+            command: Command {
+                key: command.observation.key,
+                caller: own_token.map_or("player", |group| &group.name).to_owned(),
+                operations: command.list_operations().collect(),
+            },
+            observation: is_new.then_some(Observation::Command(command.observation)),
+        })
+    }
+
+    /// Like [`Self::poll_request`]. Also returns whether the command is new, and neither a retry
+    /// nor a duplicate.
+    pub fn poll_command(&mut self, now: Duration) -> Option<(PlayerCommand, bool)> {
         if let Some((_, duplicate)) = self.duplicate.take() {
-            return Some(duplicate);
+            return Some((duplicate, false));
         }
         let settings = self.settings.clone();
         let retry_time = now + self.retry_timeout;
@@ -228,25 +254,26 @@ impl Players {
             if let Some(pending) = self.pending_commands.get_mut(&key) {
                 self.retries.push_back((retry_time, key));
                 pending.open_attempt_count += 1;
-                return Some(pending.build_request(self.quiet_group.as_ref()));
+                return Some((pending.command, false));
             }
         }
         let arrival = self.next_arrival.filter(|time| *time <= now)?;
         let launch_index = self.launch_indexes.next();
         self.next_arrival = self.draw_arrival(arrival);
         let mut pending = self.draw_command(&settings, launch_index, arrival, now);
-        let mut request = pending.build_request(self.quiet_group.as_ref());
         if self.rng.f64() < settings.duplicate_command_fraction {
-            pending.observation.is_duplicated = true;
+            pending.command.observation.is_duplicated = true;
             pending.open_attempt_count += 1;
-            self.duplicate = Some((arrival, request.clone()));
+            self.duplicate = Some((arrival, pending.command));
         }
-        request.observation = Some(Observation::Command(pending.observation));
+        let command = pending.command;
         if self.options.retries_on_timeout {
-            self.retries.push_back((retry_time, request.command.key));
+            self.retries
+                .push_back((retry_time, command.observation.key));
         }
-        self.pending_commands.insert(request.command.key, pending);
-        Some(request)
+        self.pending_commands
+            .insert(command.observation.key, pending);
+        Some((command, true))
     }
 
     /// Handles a final reply and returns the observation to record. Pass every final reply, also to
@@ -270,7 +297,7 @@ impl Players {
                 }
             }
         } else if let Some(PendingCommand {
-            observation,
+            command: PlayerCommand { observation, .. },
             player_index,
             ..
         }) = self.pending_commands.remove(&key)
@@ -383,18 +410,22 @@ impl Players {
             }
         };
         let unix_time_ms = (self.options.unix_origin + now).as_millis() as u64;
-        PendingCommand {
+        let keys = self.keys.entry(region).or_default();
+        let command = PlayerCommand {
             observation: CommandObservation {
-                key: self.keys.generate_key(unix_time_ms, || rng.u128(..)),
+                key: keys.generate_key(unix_time_ms, || rng.u128(..)),
                 region,
                 account,
                 scheduled_us: to_microseconds(arrival),
                 action,
                 is_duplicated: false,
             },
-            player_index,
             requires_account: player_index
                 .is_none_or(|index| !self.players[index].balances.is_empty()),
+        };
+        PendingCommand {
+            command,
+            player_index,
             open_attempt_count: 1,
         }
     }
@@ -580,30 +611,13 @@ impl Player {
     }
 }
 
-impl PendingCommand {
-    fn build_request(&self, quiet_group: Option<&QuietGroup>) -> PlayerRequest {
+impl PlayerCommand {
+    /// Returns the steps of the command.
+    pub fn list_operations(&self) -> impl Iterator<Item = Operation> + use<> {
         let CommandObservation {
-            key,
-            region,
-            account,
-            action,
-            ..
+            account, action, ..
         } = self.observation;
-        let mut operations = Vec::with_capacity(2);
-        if self.requires_account {
-            operations.push(Operation::RequireAccount { account });
-        }
-        operations.push(action.build_operation(account));
-        let own_token = quiet_group.filter(|group| group.has_own_token);
-        let command = Command {
-            key,
-            caller: own_token.map_or("player", |group| &group.name).to_owned(),
-            operations,
-        };
-        PlayerRequest {
-            region,
-            command,
-            observation: None,
-        }
+        let requirement = (self.requires_account).then_some(Operation::RequireAccount { account });
+        (requirement.into_iter()).chain([action.build_operation(account)])
     }
 }

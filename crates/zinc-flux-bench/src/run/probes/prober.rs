@@ -58,7 +58,7 @@ impl<'a> Prober<'a> {
     }
 
     pub async fn submit_command(&self, command: &api::Command) -> anyhow::Result<Reply> {
-        submit_command(&self.client, command, STEP_INTERVAL, false).await
+        submit_command(&self.client, command, STEP_INTERVAL).await
     }
 
     pub fn record_probe(&self, probe: ProbeObservation) {
