@@ -18,6 +18,7 @@ mod status;
 mod stream;
 mod topology;
 mod trade;
+mod upgrade;
 
 pub use admin::*;
 pub use audit::*;
@@ -32,4 +33,5 @@ pub use status::*;
 pub use stream::*;
 pub use topology::*;
 pub use trade::*;
+pub use upgrade::*;
 pub use zinc_flux_ledger::CommandKey;

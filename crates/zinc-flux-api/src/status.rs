@@ -76,7 +76,7 @@ pub struct ClusterStatus {
     pub tolerates_zone_loss: Option<bool>,
     /// What is wrong, most severe first. Each cause is listed once.
     pub problems: Vec<ClusterProblem>,
-    /// Settings that would save work, the greatest saving first. They do not affect the world's health.
+    /// An unfinalized upgrade, and settings that would save work, the greatest saving first. They do not affect the world's health.
     #[serde(default)]
     pub hints: Vec<ClusterProblem>,
     /// The changes to the topology that are not complete.
@@ -124,6 +124,9 @@ pub struct NodeStatus {
     pub certificate_remaining_s: Option<i64>,
     /// Whether that time is below 14 days and below a fifth of the validity period.
     pub is_certificate_expiring: bool,
+    /// The node's release and formats, if it is live.
+    #[serde(default)]
+    pub version: Option<crate::NodeVersion>,
     /// The number of regions that the node leads.
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.

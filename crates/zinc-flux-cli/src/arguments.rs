@@ -1,6 +1,6 @@
 //! The command line. Doc comments in this file are the text of `--help`.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -61,6 +61,8 @@ pub enum Command {
     /// Run, add, drain and remove nodes
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Show the nodes' versions, and activate the format of a new release
+    Upgrade(Connected<UpgradeCommand>),
     /// List, add, remove, move, change and recover regions
     Region(Connected<RegionCommand>),
     /// Close, open and remove borders
@@ -342,12 +344,44 @@ pub enum NodeCommand {
     /// Drain a node and remove it permanently
     Remove(NodeArguments),
     /// Exit with 0 if the node may restart now, else with 1, and list what the restart pauses
+    ///
+    /// Success reserves the restart: the checks of the node's partners fail until the node has restarted, for at most a minute.
     CheckRestart {
         #[command(flatten)]
         arguments: NodeArguments,
         /// Also exit with 1 if the restart pauses a region because another node is down
         #[arg(long)]
         no_pause: bool,
+        /// Reserve nothing
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Print batches of nodes that can restart together, one batch per line
+    PlanRestart {
+        /// The most nodes in one batch [default: no limit]
+        #[arg(long, value_name = "N")]
+        max_batch_size: Option<NonZeroU32>,
+        /// Print JSON instead of lines
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum UpgradeCommand {
+    /// Show each node's release and formats, and whether the upgrade can be finalized
+    Status {
+        /// Print JSON instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Activate the new release's format, once every node runs it. Earlier releases then cannot return
+    Finalize {
+        /// Print the resulting status as JSON
+        #[arg(long)]
+        json: bool,
     },
 }
 

@@ -85,6 +85,16 @@ impl WorldSource {
         }
     }
 
+    /// Returns the latest format of the input's regions, which is the first byte of a snapshot.
+    pub fn get_format_version(&self) -> u8 {
+        match &self.contents {
+            Contents::Restored(backup) => (backup.snapshots.values())
+                .filter_map(|snapshot| snapshot.first().copied())
+                .fold(zinc_flux::FORMAT_VERSION, u8::max),
+            _ => zinc_flux::FORMAT_VERSION,
+        }
+    }
+
     /// Returns how the nodes continue, if the input is the output of a salvage.
     pub fn get_succession(&self) -> Option<&Succession> {
         match &self.contents {

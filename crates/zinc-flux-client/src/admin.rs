@@ -1,14 +1,16 @@
 //! Changes to a cluster. They need the `admin` scope.
 
+mod upgrade;
+
 use bytes::Bytes;
 use reqwest::Method;
 use serde::Serialize;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CheckpointMode, CheckpointModeRequest, CommandKey, CreationProgress, MoveProgress,
-    MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress,
-    RecoveryReport, RecoveryRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList,
-    TokenRequest, WorldPlan,
+    CheckpointMode, CheckpointModeRequest, CommandKey, CreationProgress, MoveProgress, MoveRequest,
+    NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress, RecoveryReport,
+    RecoveryRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest,
+    WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -115,33 +117,6 @@ impl Client {
         self.transport
             .fetch_json(request.with_json(&NodeStateRequest { state }))
             .await
-    }
-
-    /// Returns the reasons why restarting `node` would stop a group; none if it is safe.
-    pub async fn check_restart(&self, node: u32) -> Result<Vec<String>, ClientError> {
-        let CheckResult { blockers, pauses } = self.get_restart_check(node).await?;
-        Ok([blockers, pauses].concat())
-    }
-
-    /// Like [`check_restart`](Self::check_restart), but lists apart the groups that only pause
-    /// because another node is down.
-    pub async fn get_restart_check(&self, node: u32) -> Result<CheckResult, ClientError> {
-        // This selects a node that is not isolated.
-        let status = self.get_status().await?;
-        let build_request =
-            || ApiRequest::new(Method::GET, format!("/v1/nodes/{node}/restart-check"));
-        // The node itself reads its files first. Any other has a result that is up to 5 s old.
-        if let Some(member) = status
-            .nodes
-            .iter()
-            .find(|member| member.id == node && member.is_live)
-            && let Some(url) = self.parse_permitted_url(&member.http_url)
-            && let Some(result) = self.fetch_json_from(&url, build_request()).await
-        {
-            return Ok(result);
-        }
-        let request = build_request();
-        self.transport.fetch_json(request).await
     }
 
     /// Pins `region` to `nodes`, leader first. Repeat the call until the move is complete.

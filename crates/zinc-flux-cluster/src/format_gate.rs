@@ -8,6 +8,7 @@ use zinc_flux_replication::{FormatVersions, NodeId};
 
 use crate::context::Context;
 use crate::error::FatalError;
+use crate::message::NodeVersion;
 
 const _: () = assert!(
     zinc_flux_storage::FORMAT_VERSION == zinc_flux_ledger::FORMAT_VERSION
@@ -20,6 +21,14 @@ impl Context {
     #[inline]
     pub(crate) fn get_format_version(&self) -> u8 {
         self.replication.get_format_versions().active
+    }
+
+    pub(crate) fn get_node_version(&self) -> NodeVersion {
+        NodeVersion {
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            format_version: self.replication.get_durable_format_version(),
+            max_format_version: self.replication.get_format_versions().supported,
+        }
     }
 
     /// Activates `version` on this node, unless it has a later one. The directory must have committed it.

@@ -14,7 +14,7 @@
  *   closed_neighbors: number[], cell_count: number, degraded_links: DegradedLink[]}} Region
  * @typedef {{id: number, http_url: string, machine: string, state: string, is_live: boolean,
  *   is_ready: boolean, is_overloaded: boolean, leader_count: number, replica_count: number,
- *   tick_load: number}} NodeStatus
+ *   tick_load: number, version: {release: string, format_version: number} | null}} NodeStatus
  * @typedef {{severity: string, message: string, nodes: number[], regions: number[],
  *   groups: string[], links: number[][]}} Problem
  * @typedef {{cells: string, accounts: string, escrow: string, drift: string | null}} Balance

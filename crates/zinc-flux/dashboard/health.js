@@ -53,7 +53,17 @@ function summarizeWorld(status) {
     status.world?.name ?? "No world on this node",
     `${status.regions.length} regions`,
     `${countLiveNodes(status)} of ${status.nodes.length} nodes report to node ${status.observer}`,
+    ...summarizeVersions(status),
   ].join(" · ");
+}
+
+/** @param {Status} status */
+function summarizeVersions({ nodes }) {
+  const versions = nodes.flatMap(({ version }) => version ?? []);
+  if (versions.length === 0) return [];
+  const releases = new Set(versions.map(({ release }) => release));
+  const formatVersion = Math.max(...versions.map((version) => version.format_version));
+  return [`release ${[...releases].sort().join(" and ")}, format ${formatVersion}`];
 }
 
 /**

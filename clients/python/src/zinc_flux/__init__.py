@@ -46,6 +46,7 @@ from .operations import (
     Transfer,
 )
 from .topology import ChangeProgress, NewAccount, NewBorder, NewRegion, Topology
+from .upgrade import MemberVersion, NodeVersion, RestartCheck, RestartPlan, UpgradeStatus
 
 __all__ = [
     "AcceptOffer",
@@ -70,10 +71,12 @@ __all__ = [
     "FeedPage",
     "Get",
     "MadeOffer",
+    "MemberVersion",
     "Move",
     "NewAccount",
     "NewBorder",
     "NewRegion",
+    "NodeVersion",
     "Notice",
     "Offer",
     "OfferedEntry",
@@ -86,12 +89,15 @@ __all__ = [
     "RefusedError",
     "Region",
     "RequireAccount",
+    "RestartCheck",
+    "RestartPlan",
     "Sink",
     "Source",
     "StateEntry",
     "Topology",
     "Transfer",
     "UnavailableError",
+    "UpgradeStatus",
     "ZincFluxError",
     "generate_command_key",
 ]

@@ -33,6 +33,7 @@ from .models import (
 )
 from .operations import Operation
 from .topology import ChangeProgress, NewBorder, NewRegion, Topology, encode_region
+from .upgrade import RestartCheck, RestartPlan, UpgradeStatus
 
 _DEFAULT_RETRY_TIMEOUT_S = 30
 _LONG_ATTEMPT_TIMEOUT_S = 20
@@ -311,6 +312,31 @@ class Client:
             while not progress.is_complete and time.monotonic() < deadline:
                 progress = self._transport.fetch_model(ChangeProgress, request)
         return progress
+
+    def plan_restart(self, max_batch_size: int | None = None) -> RestartPlan:
+        """Divides the nodes into batches that can restart together."""
+        request = Request("GET", "restart-plan", query={"max_batch_size": max_batch_size})
+        return self._transport.fetch_model(RestartPlan, request)
+
+    def check_restart(self, node: int, *, dry_run: bool = False) -> RestartCheck:
+        """Checks a restart of `node`. Without blockers or `dry_run`, it reserves the restart.
+
+        The checks of its partners then fail until it has restarted, for at most a minute.
+        """
+        query = {"dry_run": "true" if dry_run else None}
+        request = Request("GET", f"nodes/{node:d}/restart-check", query=query)
+        return self._transport.fetch_model(RestartCheck, request)
+
+    def get_upgrade_status(self) -> UpgradeStatus:
+        """Asks every node for its release and formats."""
+        return self._transport.fetch_model(UpgradeStatus, Request("GET", "upgrade"))
+
+    def finalize_upgrade(self) -> UpgradeStatus:
+        """Activates the latest format that any node supports. Earlier releases then cannot return.
+
+        After an `UnavailableError` the outcome is unknown; repeat the call.
+        """
+        return self._transport.fetch_model(UpgradeStatus, Request("POST", "upgrade/finalize"))
 
     def _change_topology(self, change: object, key: UUID | None) -> ChangeProgress:
         request = Request(

@@ -57,6 +57,7 @@ impl ClusterStatus {
                 ..ClusterProblem::new(Severity::Warning, message)
             }
         };
-        costs.into_iter().map(build_hint).collect()
+        let hints = costs.into_iter().map(build_hint);
+        self.find_upgrade_hint().into_iter().chain(hints).collect()
     }
 }

@@ -101,6 +101,7 @@ pub async fn create_world(
             "the nodes have world ID {old_world_id}, which is that of the saved world, so its other nodes could join them; create nodes with a new world ID with `zinc-flux configure`"
         );
     }
+    require_format(client, source.get_format_version()).await?;
     let plan = WorldPlan {
         definition: source.get_definition().clone(),
         node_count,
@@ -139,6 +140,25 @@ pub async fn create_world(
             upload_time = Some(Instant::now());
         }
         progress = client.get_creation_progress().await?;
+    }
+    Ok(())
+}
+
+/// Refuses an input of a later format than a node supports, before any node has changed.
+async fn require_format(client: &Client, format_version: u8) -> Result<()> {
+    if format_version <= zinc_flux::FORMAT_VERSION {
+        return Ok(());
+    }
+    for node in client.get_upgrade_status().await?.nodes {
+        if let Some(version) = node.version {
+            ensure!(
+                version.max_format_version >= format_version,
+                "the backup has format version {format_version}, but release {} on node {} supports versions up to {}; start every node with the release that wrote the backup",
+                escape_control_characters(&version.release),
+                node.id,
+                version.max_format_version
+            );
+        }
     }
     Ok(())
 }

@@ -1,12 +1,14 @@
-//! `node drain`, `activate`, `remove` and `check-restart`.
+//! `node drain`, `activate`, `remove`, `check-restart` and `plan-restart`.
+
+use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use zinc_flux_api::{CheckResult, NodeState};
 
-use crate::arguments::NodeArguments;
+use crate::arguments::{Connection, NodeArguments};
 use crate::connection::ProgressTimer;
 use crate::failure::Failure;
-use crate::output::{print_line, start_progress_bar};
+use crate::output::{print_json, print_line, start_progress_bar};
 
 pub async fn set_node_state(
     NodeArguments { node, connection }: &NodeArguments,
@@ -45,11 +47,20 @@ pub async fn set_node_state(
 pub async fn check_restart(
     NodeArguments { node, connection }: &NodeArguments,
     permits_pause: bool,
+    is_dry_run: bool,
 ) -> Result<()> {
+    let client = connection.create_client()?;
     let CheckResult {
         mut blockers,
         mut pauses,
-    } = connection.create_client()?.get_restart_check(*node).await?;
+    } = match (is_dry_run, permits_pause) {
+        (true, _) => client.preview_restart_check(*node).await?,
+        (false, true) => client.get_restart_check(*node).await?,
+        (false, false) => CheckResult {
+            blockers: client.check_restart(*node).await?,
+            pauses: Vec::new(),
+        },
+    };
     if !permits_pause {
         blockers.append(&mut pauses);
     }
@@ -68,4 +79,21 @@ pub async fn check_restart(
         blockers.join("\n  ")
     ))
     .into())
+}
+
+pub async fn print_restart_plan(
+    connection: &Connection,
+    max_batch_size: Option<NonZeroU32>,
+    is_json: bool,
+) -> Result<()> {
+    let plan = connection
+        .create_client()?
+        .plan_restart(max_batch_size)
+        .await?;
+    if is_json {
+        return print_json(&plan);
+    }
+    (plan.batches.iter()).try_for_each(|nodes| {
+        print_line(Vec::from_iter(nodes.iter().map(u32::to_string)).join(" "))
+    })
 }

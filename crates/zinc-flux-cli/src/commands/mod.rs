@@ -17,6 +17,7 @@ mod status;
 mod successor;
 mod topology;
 mod up;
+mod upgrade;
 
 use anyhow::Result;
 use clap::CommandFactory;
@@ -53,6 +54,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Sources(arguments) => sources::print_sources(&arguments).await,
         Command::Feed(arguments) => feed::print_feed(&arguments).await,
         Command::Node(command) => run_node_command(command).await,
+        Command::Upgrade(arguments) => upgrade::run_upgrade_command(arguments).await,
         Command::Region(arguments) => region::run_region_command(arguments).await,
         Command::Border(arguments) => topology::run_border_command(arguments).await,
         Command::Account(arguments) => account::run_account_command(arguments).await,
@@ -89,6 +91,12 @@ async fn run_node_command(command: NodeCommand) -> Result<()> {
         NodeCommand::CheckRestart {
             arguments,
             no_pause,
-        } => membership::check_restart(&arguments, !no_pause).await,
+            dry_run,
+        } => membership::check_restart(&arguments, !no_pause, dry_run).await,
+        NodeCommand::PlanRestart {
+            max_batch_size,
+            json,
+            connection,
+        } => membership::print_restart_plan(&connection, max_batch_size, json).await,
     }
 }

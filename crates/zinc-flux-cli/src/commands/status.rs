@@ -72,6 +72,7 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
          Quantities:  {}\n\
          Regions:     {} ({})\n\
          Directory:   leader {}, replicas {}\n\
+         Version:     release {}, format {}\n\
          {zone_line}\
          Last audit:  {}\n",
         escape_control_characters(&world.name),
@@ -81,6 +82,8 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
         summarize_rates(&status.regions),
         format_list(directory.leader),
         format_list(&directory.replicas),
+        escape_control_characters(&format_list(status.list_releases())),
+        format_list(status.get_active_format_version()),
         describe_last_audit(status)
     ))
 }

@@ -312,6 +312,7 @@ impl Agent {
             needs_departures: !self.required_groups.has_all_departures,
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
+            version: context.get_node_version(),
             start_error: self.config_status.start_error.clone(),
             certificate_expiry: self
                 .config_status

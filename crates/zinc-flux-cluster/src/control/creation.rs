@@ -159,9 +159,9 @@ impl Control {
             return Ok(Some(ControlResponse::Done));
         }
         if nodes[0] == node {
-            validate_snapshot(view, region, &snapshot).map_err(|cause| {
-                ControlError::Invalid(format!("the snapshot for region {region} {cause}"))
-            })?;
+            validate_snapshot(view, region, &snapshot, context.get_format_version()).map_err(
+                |cause| ControlError::Invalid(format!("the snapshot for region {region} {cause}")),
+            )?;
             let purpose = BroadcastPurpose::CreateRegion(reply_to, region, snapshot);
             self.operations.start_broadcast(
                 context,
@@ -360,9 +360,20 @@ fn validate_plan(input: &WorldInput, seed_count: usize) -> Result<(), String> {
     Ok(())
 }
 
-fn validate_snapshot(view: &ClusterView, region: RegionId, snapshot: &[u8]) -> Result<(), String> {
+fn validate_snapshot(
+    view: &ClusterView,
+    region: RegionId,
+    snapshot: &[u8],
+    format_version: u8,
+) -> Result<(), String> {
     let state =
         RegionState::decode_snapshot(snapshot).map_err(|error| format!("is malformed: {error}"))?;
+    if state.get_format_version() > format_version {
+        return Err(format!(
+            "has format version {}, but the world has {format_version}; start every node with the later release, and run `zinc-flux upgrade finalize`",
+            state.get_format_version()
+        ));
+    }
     let definition = state.get_definition();
     if definition.id != region {
         return Err(format!("holds region {}", definition.id));

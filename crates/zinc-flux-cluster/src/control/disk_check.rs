@@ -5,11 +5,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Control;
 use super::operation::BroadcastResult;
 use super::protocol::{Outcome, format_nodes, send_outcome};
+use super::restart_reservation::PendingCheck;
 use crate::context::Context;
 use crate::message::peer::PeerResponse;
-use crate::message::{ControlError, ControlResponse, RestartCheck};
+use crate::message::{ControlError, ControlResponse};
 use crate::request::ReplyTo;
 
 /// Covers the sync in flight and the requested one. With the reports, it fits a request's timeout.
@@ -52,13 +54,21 @@ impl SyncWaiters {
     }
 }
 
-/// Adds the nodes that did not confirm a `SyncDisk` request to the blockers of `check`.
-pub(super) fn finish_disk_check(mut check: RestartCheck, broadcast: &BroadcastResult) -> Outcome {
-    if !broadcast.silent_nodes.is_empty() {
-        check.blockers.push(format!(
+impl Control {
+    /// Fails the check if a node did not confirm its `SyncDisk` request, and otherwise continues it.
+    pub(super) fn finish_disk_check(
+        &mut self,
+        context: &mut Context,
+        mut pending: PendingCheck,
+        broadcast: &BroadcastResult,
+    ) -> Outcome {
+        if broadcast.silent_nodes.is_empty() {
+            return self.begin_reservation(context, pending);
+        }
+        pending.check.blockers.push(format!(
             "the disks of nodes {} did not finish a sync within {SYNC_TIMEOUT:?}",
             format_nodes(&broadcast.silent_nodes)
         ));
+        Ok(Some(ControlResponse::RestartCheck(pending.check)))
     }
-    Ok(Some(ControlResponse::RestartCheck(check)))
 }

@@ -17,6 +17,7 @@ use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::release::FormerNodes;
 use super::restart_check::{check_restart, list_live_partners};
+use super::restart_reservation::{PendingCheck, RestartIntent};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
@@ -85,10 +86,9 @@ impl Control {
     pub(super) fn begin_restart_check(
         &mut self,
         context: &mut Context,
-        reply_to: ReplyTo,
-        node: NodeId,
+        intent: RestartIntent,
     ) -> Outcome {
-        let view = self.agent.get_view();
+        let (view, node) = (self.agent.get_view(), intent.node);
         view.require_running()?;
         let nodes = if view.get_member(node)?.state == super::MemberState::Active {
             let sets = view
@@ -105,7 +105,7 @@ impl Control {
             &nodes,
             &PeerRequest::GetReport,
             STATUS_TIMEOUT,
-            BroadcastPurpose::CheckRestart(reply_to, node),
+            BroadcastPurpose::CheckRestart(intent),
         );
         Ok(None)
     }
@@ -113,11 +113,10 @@ impl Control {
     pub(super) fn finish_restart_check(
         &mut self,
         context: &mut Context,
-        reply_to: ReplyTo,
-        node: NodeId,
+        intent: RestartIntent,
         broadcast: BroadcastResult,
     ) -> Outcome {
-        let mut blockers = Vec::new();
+        let (node, mut blockers) = (intent.node, Vec::new());
         for (&peer, response) in &broadcast.responses {
             if let PeerResponse::Report(report) = response {
                 blockers.extend(find_config_blocker(peer, report, peer == node));
@@ -130,12 +129,19 @@ impl Control {
         if !check.blockers.is_empty() || partners.is_empty() {
             return Ok(Some(ControlResponse::RestartCheck(check)));
         }
+        let boot_ids = (partners.iter().chain([&node]))
+            .filter_map(|&node| Some((node, observations.get_live_report(node)?.boot_id)))
+            .collect();
         self.operations.start_broadcast(
             context,
             &partners,
             &PeerRequest::SyncDisk,
             SYNC_TIMEOUT,
-            BroadcastPurpose::CheckDisks(reply_to, check),
+            BroadcastPurpose::CheckDisks(PendingCheck {
+                intent,
+                check,
+                boot_ids,
+            }),
         );
         Ok(None)
     }

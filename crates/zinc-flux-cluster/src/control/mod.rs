@@ -21,8 +21,11 @@ mod readiness;
 mod release;
 mod replica;
 mod restart_check;
+mod restart_plan;
+mod restart_reservation;
 pub mod salvage;
 mod tick_meter;
+mod upgrade;
 mod view_cache;
 mod view_refresh;
 
@@ -43,22 +46,25 @@ pub use crate::message::{
     AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView, ConfigStatus,
     ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState,
     MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion, NodeDescriptor,
-    NodeOverview, RecoveryReport, RegionOverview, RegionPlacement, Remedy, ReplicaNodes,
-    RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange, WorldPlan,
-    WorldSummary,
+    NodeOverview, NodeVersion, RecoveryReport, RegionOverview, RegionPlacement, Remedy,
+    ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange,
+    UpgradeStatus, WorldPlan, WorldSummary,
 };
 use crate::registry::ShardHost;
 use crate::request::ReplyTo;
 pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
-use disk_check::{SyncWaiters, finish_disk_check};
+use disk_check::SyncWaiters;
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
 pub use release::NO_RECOVERY_NEEDED;
 use release::{ReleaseCaller, ReleaseScheduler};
+pub use restart_plan::plan_restart;
+use restart_reservation::{ReservationTable, RestartIntent, finish_reservation};
 use salvage::FreezeState;
+use upgrade::finish_upgrade_status;
 use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.
@@ -72,6 +78,8 @@ pub(crate) struct Control {
     sync_waiters: SyncWaiters,
     view_refresher: ViewRefresher,
     freeze: FreezeState,
+    reservations: ReservationTable,
+    is_stopping: bool,
 }
 
 impl Control {
@@ -86,6 +94,8 @@ impl Control {
             sync_waiters: SyncWaiters::default(),
             view_refresher: ViewRefresher::default(),
             freeze: FreezeState::new(context, node_values),
+            reservations: ReservationTable::new(context.now.monotonic),
+            is_stopping: false,
         }
     }
 
@@ -174,6 +184,7 @@ impl Control {
     }
 
     pub(crate) fn begin_shutdown(&mut self, context: &mut Context) {
+        self.is_stopping = true;
         self.agent.begin_shutdown(context);
         context
             .replication
@@ -233,8 +244,11 @@ impl Control {
         };
         let is_diagnosis = matches!(
             request,
-            Public(ControlRequest::GetView | ControlRequest::GetStatus)
-                | Peer(PeerRequest::GetReport)
+            Public(
+                ControlRequest::GetView
+                    | ControlRequest::GetStatus
+                    | ControlRequest::GetUpgradeStatus
+            ) | Peer(PeerRequest::GetReport | PeerRequest::GetVersion)
         );
         let outcome = match request {
             Public(ControlRequest::MergeFreeze(freeze)) => {
@@ -287,8 +301,38 @@ impl Control {
             Public(ControlRequest::GetStatus) => self.begin_status(context, reply_to),
             Public(ControlRequest::CheckReadiness) => self.begin_readiness_check(context, reply_to),
             Public(ControlRequest::CheckRestart(node)) => {
-                self.begin_restart_check(context, reply_to, node)
+                let intent = RestartIntent {
+                    reply_to,
+                    node,
+                    is_dry_run: true,
+                    permits_pause: true,
+                };
+                self.begin_restart_check(context, intent)
             }
+            Public(ControlRequest::ReserveRestart {
+                node,
+                permits_pause,
+            }) => {
+                let intent = RestartIntent {
+                    reply_to,
+                    node,
+                    is_dry_run: false,
+                    permits_pause,
+                };
+                self.begin_restart_check(context, intent)
+            }
+            Peer(PeerRequest::ExchangeReservations(reservation)) => {
+                (self.reservations).exchange_reservations(context.now.monotonic, reservation)
+            }
+            Peer(PeerRequest::CancelReservation(id)) => {
+                self.reservations.cancel_reservation(id);
+                Ok(Some(ControlResponse::Done))
+            }
+            Public(ControlRequest::GetUpgradeStatus) => {
+                self.begin_upgrade_status(context, reply_to)
+            }
+            Public(ControlRequest::FinalizeUpgrade) => self.begin_finalization(context, reply_to),
+            Peer(PeerRequest::GetVersion) => self.report_version(context),
             Public(ControlRequest::ReleaseGroup { group, is_dry_run }) => {
                 let caller = ReleaseCaller {
                     reply_to,
@@ -416,13 +460,25 @@ impl Control {
                 reply_to,
                 self.finish_region_broadcast(context, region, snapshot, &broadcast),
             ),
-            BroadcastPurpose::CheckRestart(reply_to, node) => (
-                reply_to,
-                self.finish_restart_check(context, reply_to, node, broadcast),
+            BroadcastPurpose::CheckRestart(intent) => (
+                intent.reply_to,
+                self.finish_restart_check(context, intent, broadcast),
             ),
-            BroadcastPurpose::CheckDisks(reply_to, check) => {
-                (reply_to, finish_disk_check(check, &broadcast))
+            BroadcastPurpose::CheckDisks(pending) => (
+                pending.intent.reply_to,
+                self.finish_disk_check(context, pending, &broadcast),
+            ),
+            BroadcastPurpose::ReserveRestart(pending, reservation) => (
+                pending.intent.reply_to,
+                finish_reservation(context, pending, reservation, &broadcast),
+            ),
+            BroadcastPurpose::ReportVersions(reply_to) => {
+                (reply_to, finish_upgrade_status(context, broadcast))
             }
+            BroadcastPurpose::FinalizeUpgrade(reply_to, start_time) => (
+                reply_to,
+                self.finish_finalization(context, reply_to, start_time, broadcast),
+            ),
         };
         send_outcome(context, reply_to, outcome);
     }

@@ -13,11 +13,12 @@ use zinc_flux_replication::NodeId;
 
 use super::protocol::ControlResult;
 use super::release::{Release, ReleaseStep};
+use super::restart_reservation::{PendingCheck, RestartIntent};
 use crate::context::Context;
-use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
+use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, Reservation, ShardPlan};
 use crate::message::{
     AnyControlRequest, ControlError, ControlResponse, Destination, RequestError, RequestId,
-    RestartCheck, WorldInput,
+    WorldInput,
 };
 use crate::request::ReplyTo;
 
@@ -37,8 +38,12 @@ pub(super) enum BroadcastPurpose {
     CreateShard(ShardPlan),
     BuildStatus,
     CheckReadiness(Vec<(ReplyTo, Duration)>),
-    CheckRestart(ReplyTo, NodeId),
-    CheckDisks(ReplyTo, RestartCheck),
+    CheckRestart(RestartIntent),
+    CheckDisks(PendingCheck),
+    ReserveRestart(PendingCheck, Option<Reservation>),
+    ReportVersions(ReplyTo),
+    /// Holds the time of the request.
+    FinalizeUpgrade(ReplyTo, Duration),
     Release(Release, ReleaseStep),
 }
 

@@ -96,6 +96,7 @@ impl StatusBuilder<'_> {
                 clock_offset_ms: report.map_or(0, |report| report.clock_offset_ms),
                 start_error: report.and_then(|report| report.start_error.clone()),
                 certificate_expiry: report.and_then(|report| report.certificate_expiry),
+                version: report.map(|report| report.version.clone()),
                 leader_count: load.region_count,
                 replica_count: report.map_or(0, |report| report.replica_count),
                 tick_load: load.tick_load,

@@ -13,6 +13,7 @@ use super::error::ControlError;
 use super::peer::{PeerRequest, PeerResponse};
 use super::status::{AuditRecord, ClusterStatus};
 use super::topology::{ChangeProgress, TopologyChange};
+use super::upgrade::UpgradeStatus;
 use super::view::{ClusterView, InheritedAccess, MemberState, TokenRecord, WorldPlan};
 
 /// A request about the cluster. Each variant names its [`ControlResponse`].
@@ -49,7 +50,7 @@ pub enum ControlRequest {
     },
     /// Returns `Blockers`: why the receiving node is not ready.
     CheckReadiness,
-    /// Returns `RestartCheck`.
+    /// Returns `RestartCheck`, and reserves nothing. Precede a restart with `ReserveRestart`.
     CheckRestart(NodeId),
     /// Drains, removes or reactivates a node. Returns `Member`.
     ///
@@ -133,6 +134,18 @@ pub enum ControlRequest {
         /// The new mode.
         mode: CheckpointMode,
     },
+    /// Like `CheckRestart`. If it passes, the checks of the node's partners fail until the node has
+    /// restarted, for at most a minute.
+    ReserveRestart {
+        /// The node to restart.
+        node: NodeId,
+        /// Whether a check with `pauses` counts as passed.
+        permits_pause: bool,
+    },
+    /// Returns `Upgrade`. The receiving node asks every member.
+    GetUpgradeStatus,
+    /// Activates the latest format that any member supports, if all do. Returns `Done`.
+    FinalizeUpgrade,
 }
 
 /// Anything that the control plane serves.
@@ -183,6 +196,7 @@ impl ControlRequest {
                 | Self::CreateToken(_)
                 | Self::RevokeToken(_)
                 | Self::ListOutdatedNodes(_)
+                | Self::FinalizeUpgrade
         )
     }
 
@@ -198,6 +212,7 @@ impl ControlRequest {
             | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
             | Self::ReleaseGroup { .. } => Duration::from_secs(15),
+            Self::CheckRestart(_) | Self::ReserveRestart { .. } => Duration::from_secs(6),
             _ => Duration::from_secs(5),
         }
     }
@@ -265,6 +280,8 @@ pub enum ControlResponse {
     },
     /// The current revision, which differs from that of a `Conditional` request.
     Revision(LogId),
+    /// The versions of the members.
+    Upgrade(UpgradeStatus),
 }
 
 /// The state of a world's creation.

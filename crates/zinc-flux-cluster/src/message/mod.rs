@@ -11,6 +11,7 @@ mod region_status;
 mod registry;
 mod status;
 mod topology;
+mod upgrade;
 mod view;
 mod view_moves;
 pub(crate) mod view_pages;
@@ -27,6 +28,7 @@ pub use region_status::*;
 pub use registry::*;
 pub use status::*;
 pub use topology::*;
+pub use upgrade::*;
 pub use view::*;
 
 /// Returns the Raft group that replicates `region`.

@@ -12,6 +12,7 @@ use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
 use super::status::CertificateExpiry;
 use super::topology::StagedRegion;
+use super::upgrade::NodeVersion;
 use super::view::{NodeDescriptor, ReplicaNodes, WorldInput};
 use super::view_pages::ViewUpdate;
 use crate::delay_meter::NodeDelays;
@@ -56,6 +57,12 @@ pub(crate) enum PeerRequest {
     SyncDisk,
     /// Tells a node with a replica of one of the sender's groups that the sender is shutting down.
     AnnounceShutdown,
+    /// Returns `Version`, unless the node is shutting down.
+    GetVersion,
+    /// Stores the reservation, if there is one. Returns `Reservations`.
+    ExchangeReservations(Option<Reservation>),
+    /// Drops the reservation with this ID.
+    CancelReservation(u64),
 }
 
 /// The result of a request between nodes.
@@ -73,6 +80,22 @@ pub enum PeerResponse {
         nodes: BTreeSet<NodeId>,
         silent_racks: BTreeSet<String>,
     },
+    Version(NodeVersion),
+    /// The age of the process, and its unexpired reservations with theirs.
+    Reservations {
+        uptime: Duration,
+        reservations: Vec<(Reservation, Duration)>,
+    },
+}
+
+/// The approval of a restart, which the node and its partners store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    /// Random.
+    pub(crate) id: u64,
+    pub(crate) node: NodeId,
+    /// The process that will end, if it has answered the check.
+    pub(crate) boot_id: Option<u64>,
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.
@@ -91,6 +114,7 @@ pub struct NodeReport {
     pub(crate) accepts_leadership: bool,
     pub(crate) is_ready: bool,
     pub(crate) clock_offset_ms: i64,
+    pub(crate) version: NodeVersion,
     pub(crate) start_error: Option<String>,
     pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,

@@ -12,6 +12,7 @@ use zinc_flux_replication::NodeId;
 use super::region_status::RegionStatus;
 use super::registry::ShardStatus;
 use super::topology::ChangeProgress;
+use super::upgrade::NodeVersion;
 use super::view::{Member, ReplicaNodes, WorldSummary};
 
 /// The state of the cluster. It lags by up to two seconds.
@@ -56,6 +57,8 @@ pub struct NodeOverview {
     pub start_error: Option<String>,
     /// When the node's certificate chain expires, if the node is live and has one.
     pub certificate_expiry: Option<CertificateExpiry>,
+    /// The node's release and formats, if it is live.
+    pub version: Option<NodeVersion>,
     /// The number of regions that the node leads.
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.

@@ -58,7 +58,7 @@ pub struct WorldSummary {
     pub name: String,
     /// Whether the creation is complete.
     pub is_running: bool,
-    /// The version of the disk and wire formats that nodes may write.
+    /// The format in which the world was created.
     pub format_version: u32,
     /// The quantity registry, indexed by quantity ID.
     pub quantities: Vec<QuantityDefinition>,
@@ -285,7 +285,8 @@ impl ClusterView {
         })
     }
 
-    pub(crate) fn require_running(&self) -> Result<(), ControlError> {
+    /// Fails unless the world has been created completely.
+    pub fn require_running(&self) -> Result<(), ControlError> {
         if self.is_running() {
             return Ok(());
         }

@@ -9,7 +9,7 @@ use zinc_flux_replication::{LogId, NodeId};
 use super::NodeCore;
 use crate::config::Now;
 use crate::control::AccessStatus;
-use crate::message::{ClusterView, ConfigStatus};
+use crate::message::{ClusterView, ConfigStatus, NodeVersion};
 
 impl NodeCore {
     /// Returns this node's cached copy of the directory. A changed view is a new allocation.
@@ -34,6 +34,11 @@ impl NodeCore {
     pub fn build_request_key(&self, now: Now, random_bits: u128) -> CommandKey {
         let unix_time_ms = self.context.peer_clocks.compute_corrected_time_ms(now);
         CommandKey::new(unix_time_ms, random_bits)
+    }
+
+    /// Returns this node's release and formats.
+    pub fn get_node_version(&self) -> NodeVersion {
+        self.context.get_node_version()
     }
 
     /// Returns the state of the node's files, as last set.

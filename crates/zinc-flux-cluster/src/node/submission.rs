@@ -53,7 +53,11 @@ impl NodeCore {
         }
         let is_diagnosis = matches!(
             request,
-            Request::Control(ControlRequest::GetView | ControlRequest::GetStatus)
+            Request::Control(
+                ControlRequest::GetView
+                    | ControlRequest::GetStatus
+                    | ControlRequest::GetUpgradeStatus
+            )
         );
         if let Some(freeze) = self.get_freeze().filter(|_| !is_diagnosis) {
             let error = ControlError::Unavailable(freeze.describe_state().to_owned()).into();

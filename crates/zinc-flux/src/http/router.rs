@@ -19,7 +19,7 @@ use zinc_flux_api::{Problem, Scope};
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
     admin, audits, changes, commands, health, map, metrics, reads, salvage, status, tokens,
-    topology, world,
+    topology, upgrade, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -80,6 +80,7 @@ fn list_overview_endpoints() -> Endpoints {
         .routes(routes!(topology::get_topology))
         .routes(routes!(topology::await_change))
         .routes(routes!(status::get_status))
+        .routes(routes!(upgrade::get_upgrade_status))
         .routes(routes!(audits::run_audit, audits::list_audits))
 }
 
@@ -112,7 +113,9 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(world::set_checkpoint_mode))
         .routes(routes!(audits::read_cut_snapshot))
         .routes(routes!(admin::set_node_state))
-        .routes(routes!(admin::check_restart))
+        .routes(routes!(upgrade::check_restart))
+        .routes(routes!(upgrade::plan_restart))
+        .routes(routes!(upgrade::finalize_upgrade))
         .routes(routes!(admin::move_region))
         .routes(routes!(admin::set_tick_rate))
         .routes(routes!(admin::resume_region))

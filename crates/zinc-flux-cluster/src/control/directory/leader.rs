@@ -295,6 +295,8 @@ impl DirectoryLeader {
             .members
             .get(&node)
             .is_none_or(|member| member.descriptor != descriptor)
+            // The node may lack the format, which its next report shows.
+            && !self.is_finalizing_upgrade()
         {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
@@ -378,6 +380,15 @@ impl DirectoryLeader {
         };
         self.is_changing_registry =
             command.is_some_and(|command| propose_command(context, &command).is_some());
+    }
+
+    pub fn is_finalizing_upgrade(&self) -> bool {
+        (self.waiters.values()).any(|(_, request)| {
+            matches!(
+                request,
+                AnyControlRequest::Public(ControlRequest::FinalizeUpgrade)
+            )
+        })
     }
 
     /// Proposes `command`, and answers `request` when it is applied.

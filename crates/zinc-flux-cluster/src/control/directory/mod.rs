@@ -25,6 +25,7 @@ mod slow_nodes;
 mod state;
 mod succession;
 mod topology;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -88,7 +89,7 @@ impl Directory {
             GroupEvent::ReplicaRemoved { .. } => self.state = DirectoryState::default(),
             _ => {}
         }
-        Ok(())
+        context.activate_format(self.state.format_version)
     }
 
     pub fn handle_request(

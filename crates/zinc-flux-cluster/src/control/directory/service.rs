@@ -8,7 +8,6 @@ use zinc_flux_ledger::{
     CommandKey, HistoryContext, QuantityDefinition, QuantityId, RegionId, Removal,
 };
 use zinc_flux_replication::{GroupId, NodeId};
-use zinc_flux_storage::FORMAT_VERSION;
 
 use super::leader::{DirectoryLeader, propose_command};
 use super::request_keys::RequestKey;
@@ -671,7 +670,7 @@ impl DirectoryLeader {
             placements,
             topology: (restored_topology.as_ref())
                 .map(|topology| skip_discarded_versions(topology, context.now.unix).into()),
-            format_version: FORMAT_VERSION.into(),
+            format_version: self.choose_initial_format(view)?.into(),
         })
     }
 }

@@ -50,6 +50,9 @@ pub(in crate::control) struct DirectoryState {
     pub(super) initial_totals: Option<Vec<u128>>,
     #[serde(skip)]
     pub(super) former_nodes: FormerNodes,
+    /// The format that the world's creation or the latest finalized upgrade has activated, or 0.
+    #[serde(skip)]
+    pub(super) format_version: u8,
 }
 
 /// One entry of the directory's log.
@@ -117,7 +120,7 @@ pub(super) enum DirectoryCommand {
         placements: Vec<ReplicaNodes>,
         /// Present if it differs from the plan's.
         topology: Option<Arc<WorldTopology>>,
-        /// That of the leader, so that a later release replays the entry alike.
+        /// The latest format that all members support.
         format_version: u32,
     },
     CreateToken(TokenRecord),
@@ -131,6 +134,11 @@ pub(super) enum DirectoryCommand {
     SetCheckpointMode(String, CheckpointMode),
     /// Sets the results of a salvaged world's requests, unless the world's creation has begun.
     InheritResults(super::RequestResults),
+    /// Activates the format `version`, unless a member is not among the `nodes` that support it.
+    ActivateFormat {
+        version: u8,
+        nodes: std::collections::BTreeSet<NodeId>,
+    },
 }
 
 impl DirectoryCommand {
@@ -164,7 +172,7 @@ impl DirectoryState {
             ),
             &self.changes.recovery.node_check,
             // The fields of format 4.
-            &self.former_nodes,
+            (&self.former_nodes, self.format_version),
         ))
     }
 
@@ -189,7 +197,8 @@ impl DirectoryState {
                     let (node_check, remainder) = postcard::take_from_bytes(remainder)?;
                     state.changes.recovery.node_check = node_check;
                     if !remainder.is_empty() {
-                        state.former_nodes = postcard::from_bytes(remainder)?;
+                        (state.former_nodes, state.format_version) =
+                            postcard::from_bytes(remainder)?;
                     }
                 }
             }
@@ -223,6 +232,9 @@ impl DirectoryState {
                 self.request_keys.store_result(key, result)?
             }
             DirectoryCommand::ConfirmLeadership => {}
+            DirectoryCommand::ActivateFormat { version, nodes } => {
+                self.activate_format(version, &nodes)?
+            }
             DirectoryCommand::InheritTokens(tokens) => self.inherit_tokens(version, tokens),
             DirectoryCommand::InheritResults(results) => self.inherit_results(results),
             DirectoryCommand::InheritMembers(members) => self.inherit_members(version, members),
@@ -438,6 +450,7 @@ impl DirectoryState {
             return Ok(());
         }
         let definition = &plan.definition;
+        self.format_version = format_version as u8;
         self.view.world = Some(WorldSummary {
             name: definition.name.clone(),
             is_running: false,

@@ -4,8 +4,8 @@ use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    CheckResult, MoveProgress, MoveRequest, NodeProgress, NodeState, NodeStateRequest,
-    RecoveryReport, RecoveryRequest, ReplicaLog, ScanRequest, TickRateRequest,
+    MoveProgress, MoveRequest, NodeProgress, NodeState, NodeStateRequest, RecoveryReport,
+    RecoveryRequest, ReplicaLog, ScanRequest, TickRateRequest,
 };
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{GroupId, RegionRequest, Request, RequestError, ShardId};
@@ -18,7 +18,6 @@ use super::{
     ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, encode_nodes,
     expect_response,
 };
-use crate::config_monitor::check_config_files;
 
 /// Drains, removes or reactivates a node. Repeat the request with new keys to follow its progress.
 #[utoipa::path(put, path = "/v1/nodes/{node}/state", request_body = NodeStateRequest,
@@ -53,28 +52,6 @@ pub async fn set_node_state(
     Ok(Json(NodeProgress {
         state: encode_node_state(state),
         replica_count,
-    }))
-}
-
-/// Lists the reasons to postpone a restart of the node, and the groups that it would pause.
-#[utoipa::path(get, path = "/v1/nodes/{node}/restart-check",
-    responses((status = OK, body = CheckResult)))]
-pub async fn check_restart(
-    Extension(session): Extension<Session>,
-    Path(node): Path<u32>,
-) -> JsonResult<CheckResult> {
-    let local_node = session.server.node.clone();
-    if local_node.get_config().node_id == NodeId(node) {
-        let task = tokio::task::spawn_blocking(move || check_config_files(&local_node));
-        task.await.map_err(ApiError::from_internal)?;
-    }
-    let response = session
-        .call_control(ControlRequest::CheckRestart(NodeId(node)))
-        .await?;
-    expect_response!(ControlResponse::RestartCheck(check) = response);
-    Ok(Json(CheckResult {
-        blockers: check.blockers,
-        pauses: check.pauses,
     }))
 }
 

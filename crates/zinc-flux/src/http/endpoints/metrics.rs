@@ -48,6 +48,7 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
     let lock_holds = ConstHistogram(node.get_lock_holds());
     registry.register("lock_hold_seconds", "Holds of the node's lock", lock_holds);
     register_config_metrics(&mut registry, node);
+    register_version_metrics(&mut registry, node);
     session.server.metrics.register_metrics(&mut registry);
     if let Ok(Ok(audits)) = timeout(DIRECTORY_TIMEOUT, fetch_audits(&session, 1)).await
         && let Some(audit) = audits.last()
@@ -158,6 +159,18 @@ fn register_config_metrics(registry: &mut Registry, node: &NodeHandle) {
             ("certificate_expiring", "Whether under 14 days and a fifth of its validity remain", expiry.is_imminent.into()),
         ]);
     }
+}
+
+#[rustfmt::skip]
+fn register_version_metrics(registry: &mut Registry, node: &NodeHandle) {
+    let version = node.inspect_core(|core| core.get_node_version());
+    let releases = Family::<[(&str, String); 1], Gauge>::default();
+    releases.get_or_create(&[("version", version.release)]).set(1);
+    registry.register("release", "Always 1; the label is the version of Zinc Flux", releases);
+    register_gauges(registry, &[
+        ("format_version", "The format that the data directory states", version.format_version.into()),
+        ("max_format_version", "The latest format that the release supports", version.max_format_version.into()),
+    ]);
 }
 
 #[rustfmt::skip]

@@ -13,6 +13,7 @@ pub(super) mod salvage;
 pub(super) mod status;
 pub(super) mod tokens;
 pub(super) mod topology;
+pub(super) mod upgrade;
 pub(super) mod world;
 
 use super::admission::JsonBody;

@@ -152,6 +152,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         is_certificate_expiring: node
             .certificate_expiry
             .is_some_and(|expiry| expiry.is_imminent),
+        version: node.version.clone().map(super::upgrade::encode_version),
         leader_count: node.leader_count,
         replica_count: node.replica_count,
         tick_load: node.tick_load,

@@ -288,9 +288,9 @@ async fn node_that_missed_the_creation_of_a_token_does_not_deny_it() {
         poll_until(async || {
             cluster
                 .client
-                .check_restart(node)
+                .preview_restart_check(node)
                 .await
-                .is_ok_and(|causes| causes.is_empty())
+                .is_ok_and(|check| check.blockers.is_empty() && check.pauses.is_empty())
         })
         .await;
     }
