@@ -20,7 +20,8 @@ Zirconia on 200 processes and 12 cores of a shared machine, with the `dev` profi
 A run in which the machine died during packing took 9.0 s. Packing delays the start of its moves, and that delay also held back their repairs;
 it now ends when a voter fails. Three later runs, on a busier host, took 5.1, 5.6 and 3.6 s, as seen in `status`, which lags by about a second.
 Their unaffected borders had a p99 of 106, 41 and 42 ms during the repair, against 78, 51 and 41 ms over the whole run. That host was too noisy to show
-whether a repair stays within one frame. A node that is killed 1 s after each start lost its replicas after 5 s.
+whether a repair stays within one frame. On a dedicated machine, three release runs had [8 ms before and during the repair](../docs/performance.md#loss-of-a-machine).
+Five others on a shared one had 29 to 84 ms, mostly before the fault too, and pauses of 175 to 254 ms. A node that is killed 1 s after each start lost its replicas after 5 s.
 
 ## A crash loop is not always worse than the alternative
 

@@ -87,6 +87,33 @@ fn a_launch_moves_no_region() {
 }
 
 #[test]
+fn pins_keep_two_busy_regions_on_one_node() {
+    let overrides = [
+        "run.duration_s=12",
+        "players.player_count=200",
+        "players.bursts=[{at_s=8, duration_s=3, rate_multiplier=3}]",
+    ];
+    let text = include_str!("../../../workloads/overload_3x_1_client.toml");
+    let workload = Workload::parse(text, &overrides.map(String::from)).unwrap();
+    let plan = Arc::new(Plan::new(workload).unwrap());
+    let (mut builder, mut leaders) = (ReportBuilder::new(plan.clone()), BTreeMap::new());
+    simulate_workload(plan.clone(), Tuning::default(), |observation| {
+        if let Observation::Region(region) = &observation
+            && matches!(region.event, RegionEvent::Acquired { .. })
+        {
+            leaders.insert(region.region, region.node);
+        }
+        builder.record(observation)
+    });
+    let pins = Vec::from_iter(plan.list_pins());
+    assert_eq!(pins.len(), 2);
+    for (region, leader) in pins {
+        assert_eq!(leaders[&region], leader.0, "region {region}");
+    }
+    assert_eq!(builder.finish().quiet_groups[0].shared_leader_fraction, 1.0);
+}
+
+#[test]
 fn latency_recovers_from_two_machines_with_half_of_their_cpu() {
     check_recovery(&simulate(SLOW_MACHINES, &[]).report);
 }

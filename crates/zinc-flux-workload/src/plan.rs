@@ -148,6 +148,12 @@ impl Plan {
         }
     }
 
+    /// Lists each region of `deployment.pins` with its leader.
+    pub fn list_pins(&self) -> impl Iterator<Item = (RegionId, NodeId)> {
+        (self.workload.deployment.pins.iter())
+            .map(|pin| (self.grid.get_region_id(pin.region), NodeId(pin.node_index)))
+    }
+
     /// Returns the index of the first leader of `region`, unless the directory packs the world.
     pub fn get_initial_leader(&self, region: RegionId) -> u32 {
         let node_count = self.workload.deployment.node_count;

@@ -50,7 +50,14 @@ pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()
         while submit_time.elapsed() < RESUBMIT_INTERVAL {
             std::thread::sleep(poll_interval);
             match execute(ControlRequest::GetCreationProgress)? {
-                ControlResponse::Creation(progress) if progress.is_running => return Ok(()),
+                ControlResponse::Creation(progress) if progress.is_running => {
+                    // The directory accepts a move at once, and completes it when the hosts are ready.
+                    for (region, leader) in plan.list_pins().filter(|_| node_index == 0) {
+                        let nodes = vec![leader];
+                        execute(ControlRequest::MoveRegion { region, nodes })?;
+                    }
+                    return Ok(());
+                }
                 ControlResponse::Creation(progress) => missing_regions = progress.missing_regions,
                 response => {
                     anyhow::bail!("unexpected response to GetCreationProgress: {response:?}")

@@ -33,7 +33,9 @@ pub(crate) async fn create_world(simulation: &Simulation) -> Result<(), String> 
         let result = simulation.submit_control_request(request).await;
         let time = simulation.get_cluster().time;
         match result {
-            Ok(ControlResponse::Creation(progress)) if progress.is_running => return Ok(()),
+            Ok(ControlResponse::Creation(progress)) if progress.is_running => {
+                return pin_regions(simulation).await;
+            }
             _ if time > CREATION_TIMEOUT => {
                 return Err(format!(
                     "the world was not created within {CREATION_TIMEOUT:?}: {result:?}"
@@ -50,6 +52,16 @@ pub(crate) async fn create_world(simulation: &Simulation) -> Result<(), String> 
             _ => simulation.sleep(POLL_INTERVAL).await,
         }
     }
+}
+
+async fn pin_regions(simulation: &Simulation) -> Result<(), String> {
+    for (region, leader) in simulation.plan.list_pins() {
+        let nodes = vec![leader];
+        let result =
+            simulation.submit_control_request(ControlRequest::MoveRegion { region, nodes });
+        (result.await).map_err(|error| format!("cannot pin region {region}: {error}"))?;
+    }
+    Ok(())
 }
 
 pub(crate) fn build_initial_state(plan: &Plan, region: RegionId) -> RegionState {

@@ -128,6 +128,19 @@ pub struct Deployment {
     pub initial_placement: InitialPlacement,
     /// Round trip injected between machines that share a host.
     pub round_trip_ms: Option<f64>,
+    /// The regions whose leader the directory does not choose.
+    #[serde(default)]
+    pub pins: Vec<Pin>,
+}
+
+/// One element of `deployment.pins`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pin {
+    /// The region, which is moved and pinned right after the world's creation.
+    pub region: Coordinates,
+    /// Its leader.
+    pub node_index: u32,
 }
 
 impl Deployment {

@@ -77,6 +77,14 @@ impl Workload {
         qualify_key("run", self.validate_run())?;
         qualify_key("deployment", self.validate_deployment())?;
         qualify_key("world", self.validate_world())?;
+        validate_each("deployment.pins", &self.deployment.pins, |pin| {
+            self.validate_coordinates("region", pin.region)?;
+            require_within(
+                "node_index",
+                pin.node_index,
+                0..=self.deployment.node_count - 1,
+            )
+        })?;
         qualify_key("ticks", self.validate_ticks())?;
         qualify_key("border_activity", self.validate_tiers())?;
         require_within("escrow.bound_s", self.escrow.bound_s, TIME_RANGE)?;

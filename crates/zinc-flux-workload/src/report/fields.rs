@@ -89,6 +89,8 @@ pub struct SecondReport {
     pub completed_command_count: u64,
     /// The shed commands that arrived in this second.
     pub shed_command_count: u64,
+    /// The leader changes, planned or not.
+    pub leader_change_count: u64,
     /// The longest hold of a node's lock.
     pub max_lock_hold_ms: Option<f64>,
     /// Bytes sent between nodes.

@@ -81,6 +81,7 @@ pub(super) struct Meters {
     resources: ResourceMeter,
     leader_change_pauses: LatencyHistogram,
     leader_change_count: u64,
+    leader_change_counts: Series<u64>,
     audit_durations: LatencyHistogram,
     incomplete_audit_count: u64,
     accepted_units: u128,
@@ -123,6 +124,7 @@ impl Meters {
             ),
             leader_change_pauses: LatencyHistogram::default(),
             leader_change_count: 0,
+            leader_change_counts: Series::new(&plan, 0),
             audit_durations: LatencyHistogram::default(),
             incomplete_audit_count: 0,
             accepted_units: 0,
@@ -215,6 +217,9 @@ impl Meters {
             // The first leaders precede the run, and have time zero.
             let load_end_us = to_microseconds(self.plan.get_load_end());
             self.leader_change_count += u64::from((1..=load_end_us).contains(&time_us));
+            if let Some(count) = self.leader_change_counts.find_mut(time_us) {
+                *count += u64::from(time_us > 0);
+            }
         }
         if let RegionEvent::TransferArrived { account } = observation.event {
             self.payments.add_arrival(account, time_us);
@@ -300,6 +305,10 @@ impl Meters {
         self.commands.fill_report(report);
         report.quiet_groups = self.quiet_groups.build_reports();
         report.leader_change_count = self.leader_change_count;
+        for (second, count) in (report.time_series.iter_mut()).zip(self.leader_change_counts.values)
+        {
+            second.leader_change_count = count;
+        }
         for (second, histogram) in report
             .time_series
             .iter_mut()

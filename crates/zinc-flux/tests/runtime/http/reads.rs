@@ -239,14 +239,14 @@ async fn exports_every_metric_of_the_alert_rules() {
     let words =
         rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("zinc_flux_")) {
-        assert!(
-            metrics
-                .lines()
-                .any(|line| line.split([' ', '{']).next() == Some(name)
-                    // This family has series only during an overload.
-                    || line == format!("# TYPE {name} gauge")),
-            "{name} is not exported"
-        );
+        let is_exported = |line: &str| match name {
+            // This family has series only during an overload.
+            "zinc_flux_cluster_overload_commands_per_second" => {
+                line == format!("# TYPE {name} gauge")
+            }
+            _ => line.split([' ', '{']).next() == Some(name),
+        };
+        assert!(metrics.lines().any(is_exported), "{name} is not exported");
     }
 }
 
