@@ -7,6 +7,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::state::{
+    AccountImport, AccountMemory, AccountPager, AccountState, EvictedAccounts, LazyReport,
+    PackedAccounts,
+};
 use crate::{
     AccountId, ApplicationState, Balances, Offers, QuantityDefinition, RegionId, TickRate,
 };
@@ -47,7 +51,7 @@ pub struct Account {
     /// The non-zero balances.
     pub balances: Balances,
     /// Application state that travels with the account.
-    pub state: ApplicationState,
+    pub state: AccountState,
     /// Its unsettled offers.
     pub offers: Offers,
 }

@@ -158,7 +158,7 @@ impl RecordWriter<'_> {
                 _settled_offers: serde::de::IgnoredAny,
                 _settled_offer_ranges: serde::de::IgnoredAny,
             }))?;
-            self.write_state(None, Some(id), account.state)?;
+            self.write_state(None, Some(id), account.state.into())?;
         }
         Ok(())
     }

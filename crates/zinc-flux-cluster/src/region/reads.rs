@@ -187,7 +187,7 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
     }
     let cut = (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })?;
     Ok(RegionResponse::Cut(
-        Box::new(cut.report.clone()),
+        Box::new((*cut.report).clone()),
         cut.border_ids.clone(),
     ))
 }

@@ -306,7 +306,7 @@ fn only_the_download_waits_for_a_snapshot_job() {
     assert!(state.get_accounts().is_empty());
     assert_eq!(
         state.build_cut_report(),
-        current_state.get_cut(epoch).unwrap().report
+        *current_state.get_cut(epoch).unwrap().report
     );
 }
 

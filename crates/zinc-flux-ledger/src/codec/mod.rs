@@ -30,6 +30,10 @@ pub enum DecodeError {
     Structure(#[from] postcard::Error),
     #[error("the cells of region {region} do not sum to their logged total")]
     UnbalancedCells { region: crate::RegionId },
+    #[error(transparent)]
+    Blob(#[from] zinc_flux_blob::BlobError),
+    #[error(transparent)]
+    Manifest(#[from] zinc_flux_blob::ManifestError),
 }
 
 /// The first byte of every record, frame and snapshot, until the world activates a later format.

@@ -200,6 +200,7 @@ impl RegionLeader {
     pub(crate) fn seal_record(&mut self) -> Bytes {
         (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
         self.undo_log.clear();
+        self.logged.accounts.get_table_mut().end_record();
         self.record.seal()
     }
 

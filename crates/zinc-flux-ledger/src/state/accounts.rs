@@ -1,18 +1,20 @@
 //! The accounts and the application state of a region.
 //!
-//! Invariant: `balance_count`, `state_bytes`, `account_sizes` and `offer_expiries` always equal a recount.
+//! Invariant: `balance_count`, `state_bytes` and `offer_expiries` always equal a recount.
 
 use std::collections::BTreeSet;
 
-use rustc_hash::FxHashMap;
+use zinc_flux_blob::Blob;
 
+use super::account_table::{AccountMut, AccountTotals, BlobLayout};
+use super::arrivals::Arrivals;
 use super::departures::{Departures, to_pointer_version};
 use super::offers::{OfferKey, list_expiries};
 use super::sizes::{
-    MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_received_offers,
-    measure_state,
+    MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_state,
 };
 use super::{AccountTable, Undo};
+use crate::codec::{DecodeError, check_field};
 use crate::limits::{
     ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
     MAX_STATE_KEY_BYTES,
@@ -119,17 +121,6 @@ pub(crate) struct AccountSize {
     pub received_offer_bytes: usize,
 }
 
-impl AccountSize {
-    /// Returns `None` if both sizes are zero.
-    fn from_account(account: &Account) -> Option<Self> {
-        let size = Self {
-            entry_bytes: measure_state(&account.state),
-            received_offer_bytes: measure_received_offers(account),
-        };
-        (size != Self::default()).then_some(size)
-    }
-}
-
 /// A region's accounts, forwarding records and application state.
 #[derive(Clone, Debug)]
 pub(crate) struct AccountStore {
@@ -139,47 +130,75 @@ pub(crate) struct AccountStore {
     /// At least the greatest version that any application state entry has had here. It also orders
     /// carries.
     pub state_version: u64,
-    /// The pointer version at which each resident account arrived or was created. Snapshots omit these.
-    arrival_versions: FxHashMap<AccountId, u64>,
-    /// For each resident account that a carry brought, the log index before its arrival.
-    pub(super) arrival_indexes: FxHashMap<AccountId, u64>,
+    pub(super) arrivals: Arrivals,
     /// The arrival version for the accounts that the store was loaded with.
     loaded_pointer_version: u64,
     /// The expiry time of each offer that an account holds.
     offer_expiries: BTreeSet<(u64, OfferKey)>,
     state_bytes: usize,
-    /// It lets a limit check take constant time. It may omit an account whose sizes are zero.
-    account_sizes: FxHashMap<AccountId, AccountSize>,
     /// The number of non-zero balances.
     balance_count: usize,
 }
 
 impl AccountStore {
+    /// Call [`finish_loading`](Self::finish_loading) next.
     pub(super) fn new(
         table: AccountTable,
         departures: Departures,
         application_state: ApplicationState,
         state_version: u64,
     ) -> Self {
-        let account_bytes: usize = table.values().map(measure_account).sum();
-        let expiries = table
-            .iter()
-            .flat_map(|(&id, account)| list_expiries(id, account));
         Self {
-            offer_expiries: expiries.collect(),
-            account_sizes: (table.iter())
-                .filter_map(|(&id, account)| Some((id, AccountSize::from_account(account)?)))
-                .collect(),
-            state_bytes: account_bytes + measure_state(&application_state),
-            balance_count: table.values().map(|account| account.balances.len()).sum(),
             table,
             departures,
             application_state,
             state_version,
-            arrival_versions: FxHashMap::default(),
-            arrival_indexes: FxHashMap::default(),
+            arrivals: Arrivals::default(),
             loaded_pointer_version: to_pointer_version(state_version),
+            offer_expiries: BTreeSet::new(),
+            state_bytes: 0,
+            balance_count: 0,
         }
+    }
+
+    /// Adds the accounts that the `blobs` of a snapshot hold.
+    pub(super) fn load_packed(
+        &mut self,
+        layout: BlobLayout,
+        blobs: &[Blob],
+    ) -> Result<(), DecodeError> {
+        check_field(!self.table.has_packed_pages(), "blob layout count", 2)?;
+        self.table.load_packed(layout, blobs)
+    }
+
+    /// Counts the accounts, and checks that they hold only the first `quantity_count` quantities.
+    pub(super) fn finish_loading(
+        &mut self,
+        quantity_count: usize,
+    ) -> Result<AccountTotals, DecodeError> {
+        let (mut offer_bytes, mut min_quantity_count) = (0, 0);
+        let totals = self.table.recount(|id, offers| {
+            let account = Account {
+                offers: offers.clone(),
+                ..Account::default()
+            };
+            self.offer_expiries.extend(list_expiries(id, &account));
+            offer_bytes += measure_account(&account);
+            for (quantity, _) in account.list_offered_units() {
+                min_quantity_count = min_quantity_count.max(usize::from(quantity.0) + 1);
+            }
+        });
+        let count = min_quantity_count.max(totals.balances.len());
+        check_field(count <= quantity_count, "quantity", count.wrapping_sub(1))?;
+        self.balance_count = totals.balance_count;
+        self.state_bytes =
+            totals.entry_bytes + offer_bytes + measure_state(&self.application_state);
+        Ok(totals)
+    }
+
+    /// Returns the table for packing and eviction, which change no account.
+    pub(crate) fn get_table_mut(&mut self) -> &mut AccountTable {
+        &mut self.table
     }
 
     pub fn get_table(&self) -> &AccountTable {
@@ -207,7 +226,11 @@ impl AccountStore {
     }
 
     pub fn get_account_size(&self, account: AccountId) -> AccountSize {
-        (self.account_sizes.get(&account).copied()).unwrap_or_default()
+        let contents = self.table.get(&account);
+        AccountSize {
+            entry_bytes: contents.map_or(0, |contents| contents.state.measure_bytes()),
+            received_offer_bytes: self.table.measure_received_offers(account),
+        }
     }
 
     pub fn get_balance_count(&self) -> usize {
@@ -313,33 +336,30 @@ impl AccountStore {
         account_id: AccountId,
         account: Option<Account>,
     ) -> Option<Account> {
-        let version = self.get_pointer_version();
-        match account {
-            Some(_) => self.arrival_versions.insert(account_id, version),
+        let (added_expiries, added_bytes, added_count) = match &account {
+            Some(account) => (
+                list_expiries(account_id, account).collect(),
+                measure_account(account),
+                account.balances.len(),
+            ),
             None => {
-                self.arrival_indexes.remove(&account_id);
-                self.arrival_versions.remove(&account_id)
+                self.arrivals.remove(account_id);
+                (Vec::new(), 0, 0)
             }
         };
+        let previous = (self.table).replace(account_id, account, self.get_pointer_version());
         // A merged account shares expiries with the previous one, so those are removed first.
-        if let Some(previous) = self.table.get(&account_id) {
+        if let Some(previous) = &previous {
             for expiry in list_expiries(account_id, previous) {
                 self.offer_expiries.remove(&expiry);
             }
             self.state_bytes -= measure_account(previous);
             self.balance_count -= previous.balances.len();
         }
-        if let Some(account) = &account {
-            self.state_bytes += measure_account(account);
-            self.offer_expiries
-                .extend(list_expiries(account_id, account));
-            self.balance_count += account.balances.len();
-        }
-        match account.as_ref().and_then(AccountSize::from_account) {
-            Some(size) => self.account_sizes.insert(account_id, size),
-            None => self.account_sizes.remove(&account_id),
-        };
-        self.table.replace(account_id, account)
+        self.offer_expiries.extend(added_expiries);
+        self.state_bytes += added_bytes;
+        self.balance_count += added_count;
+        previous
     }
 
     #[inline]
@@ -350,30 +370,33 @@ impl AccountStore {
         sign: Sign,
         amount: u64,
     ) -> Result<Undo, Refusal> {
-        let Some(account) = self.table.get_mut(account_id) else {
-            return Err(self.explain_missing_account(account_id));
-        };
-        let stored_balance = account.balances.get_mut(&quantity);
-        let balance = stored_balance.as_deref().copied().unwrap_or(0);
-        let new_balance =
-            sign.apply_checked(Location::Account(account_id), quantity, balance, amount)?;
-        match (stored_balance, new_balance) {
-            (Some(stored_balance), 1..) => *stored_balance = new_balance,
-            (Some(_), 0) => {
-                self.balance_count -= 1;
-                account.balances.remove(&quantity);
-            }
-            (None, 1..) => {
-                check_limit(
-                    "the region's balance count",
-                    self.balance_count + 1,
-                    MAX_BALANCE_COUNT,
-                )?;
-                self.balance_count += 1;
-                account.balances.insert(quantity, new_balance);
-            }
-            (None, 0) => {}
-        }
+        let balance_count = &mut self.balance_count;
+        let result = self.table.update(
+            account_id,
+            #[inline(always)]
+            |AccountMut { account, .. }| {
+                let stored_balance = account.balances.get_mut(&quantity);
+                let balance = stored_balance.as_deref().copied().unwrap_or(0);
+                let location = Location::Account(account_id);
+                let new_balance = sign.apply_checked(location, quantity, balance, amount)?;
+                match (stored_balance, new_balance) {
+                    (Some(stored_balance), 1..) => *stored_balance = new_balance,
+                    (Some(_), 0) => {
+                        *balance_count -= 1;
+                        account.balances.remove(&quantity);
+                    }
+                    (None, 1..) => {
+                        let parameter = "the region's balance count";
+                        check_limit(parameter, *balance_count + 1, MAX_BALANCE_COUNT)?;
+                        *balance_count += 1;
+                        account.balances.insert(quantity, new_balance);
+                    }
+                    (None, 0) => {}
+                }
+                Ok(balance)
+            },
+        );
+        let balance = result.unwrap_or_else(|| Err(self.explain_missing_account(account_id)))?;
         Ok(Undo::Balance {
             account_id,
             quantity,
@@ -388,10 +411,12 @@ impl AccountStore {
         quantity: QuantityId,
         balance: u64,
     ) {
-        let account = (self.table.get_mut(account_id)).expect("later writes are reverted");
-        self.balance_count -= account.balances.len();
-        account.set_balance(quantity, balance);
-        self.balance_count += account.balances.len();
+        let result = self.table.update(account_id, |AccountMut { account, .. }| {
+            self.balance_count -= account.balances.len();
+            account.set_balance(quantity, balance);
+            self.balance_count += account.balances.len();
+        });
+        result.expect("later writes are reverted");
     }
 
     /// Writes or removes an entry of the region or of `account`.
@@ -401,29 +426,24 @@ impl AccountStore {
         key: String,
         entry: Option<StateEntry>,
     ) -> Result<Undo, Refusal> {
-        let state = match account {
-            Some(account_id) => match self.table.get_mut(account_id) {
-                Some(account) => &mut account.state,
-                None => return Err(self.explain_missing_account(account_id)),
-            },
-            None => &mut self.application_state,
-        };
         let state_version = self.state_version;
+        let version = entry.as_ref().map_or(0, |entry| entry.version);
         let measure_bytes = |entry: &StateEntry| measure_entry(&key, &entry.value);
         let added_bytes = entry.as_ref().map_or(0, measure_bytes);
-        let previous = match entry {
-            Some(entry) => {
-                self.state_version = state_version.max(entry.version);
-                state.insert(key.clone(), entry)
+        let previous = match (account, entry) {
+            (Some(account_id), entry) => {
+                let previous = self.table.update(account_id, |AccountMut { account, .. }| {
+                    account.state.replace_entry(key.clone(), entry)
+                });
+                self.table.add_entry_bytes(added_bytes);
+                previous.ok_or_else(|| self.explain_missing_account(account_id))?
             }
-            None => state.remove(&key),
+            (None, Some(entry)) => self.application_state.insert(key.clone(), entry),
+            (None, None) => self.application_state.remove(&key),
         };
         let removed_bytes = previous.as_ref().map_or(0, measure_bytes);
         self.state_bytes = self.state_bytes + added_bytes - removed_bytes;
-        if let Some(account_id) = account {
-            let size = self.account_sizes.entry(account_id).or_default();
-            size.entry_bytes = size.entry_bytes + added_bytes - removed_bytes;
-        }
+        self.state_version = state_version.max(version);
         Ok(Undo::StateEntry {
             account,
             key,
@@ -450,8 +470,11 @@ impl AccountStore {
         account: AccountId,
         update: impl FnOnce(&mut OfferMaps) -> T,
     ) -> T {
-        let account = (self.table.get_mut(account)).expect("the caller has found the account");
-        account.offers.update_maps(update)
+        (self.table)
+            .update(account, |contents| {
+                contents.account.offers.update_maps(update)
+            })
+            .expect("the caller has found the account")
     }
 
     /// Inserts or removes an offer of a resident account. Returns the previous one.
@@ -461,8 +484,10 @@ impl AccountStore {
         let [added_bytes, removed_bytes] =
             [&offer, &previous].map(|offer| offer.as_ref().map_or(0, measure_offer));
         self.state_bytes = self.state_bytes + added_bytes - removed_bytes;
-        let size = self.account_sizes.entry(key.account).or_default();
-        size.received_offer_bytes = size.received_offer_bytes + added_bytes - removed_bytes;
+        self.table.update(key.account, |contents| {
+            *contents.received_offer_bytes += added_bytes as u32;
+            *contents.received_offer_bytes -= removed_bytes as u32;
+        });
         if let Some(previous) = &previous {
             self.offer_expiries.remove(&(previous.expiry_unix_ms, key));
         }
@@ -513,7 +538,8 @@ impl AccountStore {
 
     /// Returns a pointer version since which the resident `account` has not left the region.
     pub(super) fn get_arrival_version(&self, account: AccountId) -> u64 {
-        (self.arrival_versions.get(&account).copied()).unwrap_or(self.loaded_pointer_version)
+        let version = self.table.get_arrival_version(account);
+        version.unwrap_or(0).max(self.loaded_pointer_version)
     }
 
     /// Returns the region to which the forwarding record of `account` leads.
@@ -544,13 +570,5 @@ impl AccountStore {
             state_bytes += measure_account(account);
         }
         check_arrival_sizes(account_count, balance_count, state_bytes)
-    }
-
-    pub(super) fn sum_balances(&self, quantity_count: usize) -> Vec<u128> {
-        let mut totals = vec![0; quantity_count];
-        for (quantity, &balance) in self.table.values().flat_map(|account| &account.balances) {
-            totals[usize::from(quantity.0)] += u128::from(balance);
-        }
-        totals
     }
 }

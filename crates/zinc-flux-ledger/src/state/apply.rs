@@ -174,6 +174,7 @@ impl RegionState {
             self.fields.settle_fields(&self.links)?;
         }
         self.keys.end_format_1_record();
+        self.accounts.get_table_mut().end_record();
         self.applied_index = index;
         Ok(summary)
     }

@@ -4,12 +4,14 @@
 //! that marker before it uses any message from a region that has passed its own (Lai-Yang).
 
 use std::collections::VecDeque;
+use std::ops::Deref;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
 use super::lazy_snapshot::LazySnapshot;
-use super::{RecordError, RegionState};
-use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut};
+use super::{AccountTable, RecordError, RegionState};
+use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, add_totals};
 use crate::codec::DecodeError;
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 use crate::sign::{Sign, add_to_totals};
@@ -24,11 +26,57 @@ pub struct CutMarker {
     pub retains_state: bool,
 }
 
+type Recount = Box<dyn FnOnce() -> CutReport + Send>;
+
+/// A region with more accounts recounts them when its report is first used.
+const MAX_EAGER_ACCOUNT_COUNT: usize = 256;
+
+/// A report whose accounts may still have to be recounted. Dereferencing it does that, on any thread,
+/// and releases them. Clones share the result.
+#[derive(Clone, Debug)]
+pub struct LazyReport(Arc<LazyLock<CutReport, Recount>>);
+
+impl LazyReport {
+    /// Returns whether dereferencing the report takes no time.
+    pub fn is_ready(&self) -> bool {
+        LazyLock::get(&self.0).is_some()
+    }
+}
+
+impl Deref for LazyReport {
+    type Target = CutReport;
+
+    fn deref(&self) -> &CutReport {
+        &self.0
+    }
+}
+
+impl PartialEq for LazyReport {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for LazyReport {}
+
+/// Adds the balances and the received offers of `accounts` to `report`. Returns the number of balances.
+fn add_accounts(report: &mut CutReport, accounts: &AccountTable) -> usize {
+    let totals = accounts.recount(|_, offers| {
+        let units = (offers.get_received().values()).flat_map(|offer| offer.give.list_units());
+        add_to_totals(&mut report.held_totals, Sign::Credit, units);
+    });
+    add_totals(&mut report.account_totals, &totals.balances);
+    debug_assert_eq!(totals.account_count, accounts.len(), "the account count");
+    totals.balance_count
+}
+
 /// What a replica retained at one marker.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
     /// The recomputed sums and the link totals.
-    pub report: CutReport,
+    pub report: LazyReport,
+    /// The epoch of the marker.
+    epoch: u64,
     /// The ID of the border with each neighbor. Backups store `report` without them.
     pub border_ids: Vec<(RegionId, u64)>,
     /// The snapshot at the marker, if it was requested and has not been released.
@@ -62,16 +110,14 @@ impl RetainedCuts {
         if let Some(cut) = cuts_with_snapshot.nth_back(MAX_CUT_SNAPSHOT_COUNT) {
             cut.snapshot = None;
         }
-        let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)]
-            .report
-            .epoch;
+        let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)].epoch;
         self.cuts
-            .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
+            .retain(|cut| cut.snapshot.is_some() || cut.epoch >= first_recent_epoch);
     }
 
     fn find_cut(&self, epoch: u64) -> Result<&Cut, CutError> {
         (self.cuts.iter())
-            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.report.epoch)
+            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.epoch)
             .ok_or(CutError::Evicted { epoch })
     }
 
@@ -84,11 +130,7 @@ impl RetainedCuts {
     }
 
     fn release_snapshots(&mut self, last_epoch: u64) {
-        for cut in self
-            .cuts
-            .iter_mut()
-            .filter(|cut| cut.report.epoch <= last_epoch)
-        {
+        for cut in self.cuts.iter_mut().filter(|cut| cut.epoch <= last_epoch) {
             cut.snapshot = None;
         }
     }
@@ -139,7 +181,7 @@ impl RegionState {
 
     /// Returns the raw balances of this state. For an export, decode a [`Cut::snapshot`] first.
     pub fn get_cut_contents(&self) -> CutContents {
-        let accounts = self.accounts.get_table().iter().map(|(id, account)| {
+        let accounts = self.accounts.get_table().scan(..).map(|(id, account)| {
             let balances = account
                 .balances
                 .iter()
@@ -156,6 +198,35 @@ impl RegionState {
 
     /// Recomputes the sums of this state from its cells and accounts.
     pub fn build_cut_report(&self) -> CutReport {
+        CutReport::clone(&self.capture_cut_report())
+    }
+
+    /// Like [`build_cut_report`](Self::build_cut_report), but takes no time per account until the result
+    /// is used.
+    pub fn capture_cut_report(&self) -> LazyReport {
+        self.defer_recount(self.begin_cut_report())
+    }
+
+    fn defer_recount(&self, mut report: CutReport) -> LazyReport {
+        let (accounts, expected_count) = (
+            self.get_accounts().clone(),
+            self.accounts.get_balance_count(),
+        );
+        let is_small = accounts.len() <= MAX_EAGER_ACCOUNT_COUNT && !accounts.has_packed_pages();
+        let recount = move || {
+            let balance_count = add_accounts(&mut report, &accounts);
+            debug_assert_eq!(balance_count, expected_count, "the balance count");
+            report
+        };
+        let report = LazyReport(Arc::new(LazyLock::new(Box::new(recount))));
+        if is_small {
+            LazyLock::force(&report.0);
+        }
+        report
+    }
+
+    /// Returns the report of this state as if it had no accounts.
+    pub(super) fn begin_cut_report(&self) -> CutReport {
         let outbound = self.links.iter().map(|link| OutboundCut {
             to: link.peer,
             sequence: link.outbound.counters.sequence,
@@ -176,7 +247,7 @@ impl RegionState {
             epoch: self.marker.epoch,
             tick: self.tick,
             cell_totals: self.fields.sum_cells(&self.links),
-            account_totals: self.accounts.sum_balances(self.quantities.len()),
+            account_totals: vec![0; self.quantities.len()],
             held_totals: self.sum_held_units(),
             deliveries: self.deliveries.build_cut(),
             initial_totals: self.initial_totals.clone(),
@@ -192,10 +263,11 @@ impl RegionState {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
         let snapshot =
             (marker.retains_state && !self.cuts.omits_snapshots).then(|| self.capture_snapshot());
-        let report = self.build_cut_report();
+        let report = self.begin_cut_report();
         self.fields.check_totals(&report.cell_totals)?;
         self.cuts.push_cut(Cut {
-            report,
+            report: self.defer_recount(report),
+            epoch: marker.epoch,
             border_ids: (self.links.iter().map(|link| (link.peer, link.border_id))).collect(),
             snapshot,
             previous_epoch,
@@ -205,12 +277,7 @@ impl RegionState {
 
     fn sum_held_units(&self) -> Vec<u128> {
         let messages = self.held_messages.get_messages().values();
-        let units = (self
-            .accounts
-            .get_table()
-            .values()
-            .flat_map(|account| account.list_offered_units()))
-        .chain(messages.flat_map(|message| message.assets.list_units()));
+        let units = messages.flat_map(|message| message.assets.list_units());
         let mut totals = Vec::new();
         add_to_totals(&mut totals, Sign::Credit, units);
         totals

@@ -296,8 +296,8 @@ impl RegionState {
                 has_other_border: link.is_some(),
             }));
         }
-        if let Some(contents) = self.accounts.get_account(account) {
-            return AccountTrace::Present(contents.clone());
+        if let Some(contents) = self.accounts.get_table().peek(account) {
+            return AccountTrace::Present(contents.into_owned());
         }
         match self.accounts.departures.get(&account) {
             Some(&pointer) if pointer.version > version && pointer.is_closure() => {
@@ -322,23 +322,17 @@ impl RegionState {
     }
 
     pub(super) fn record_arrival(&mut self, account: AccountId) {
-        (self.accounts.arrival_indexes).insert(account, self.applied_index);
+        self.accounts.arrivals.insert(account, self.applied_index);
     }
 
     /// Returns the first `max_count` arrivals after `cursor` whose accounts are still resident, each as
-    /// a log index and an account. A snapshot of format 2 lacks them.
+    /// a log index and an account. Only the latest 16,384 are retained, and a snapshot of format 2 has none.
     pub fn list_arrivals(
         &self,
         cursor: Option<(u64, AccountId)>,
         max_count: usize,
     ) -> Vec<(u64, AccountId)> {
-        let mut arrivals: Vec<_> = (self.accounts.arrival_indexes.iter())
-            .map(|(&account, &index)| (index, account))
-            .filter(|&arrival| Some(arrival) > cursor)
-            .collect();
-        arrivals.sort_unstable();
-        arrivals.truncate(max_count);
-        arrivals
+        (self.accounts.arrivals.list_after(cursor).take(max_count)).collect()
     }
 
     /// Returns the first `max_count` accounts from `first_account` on that `is_selected` accepts and
@@ -351,7 +345,7 @@ impl RegionState {
     ) -> Vec<KnownAccount> {
         let parcel_accounts = self.list_parcel_accounts();
         let held =
-            (self.accounts.get_table().range(first_account..)).map(|(&account, _)| KnownAccount {
+            (self.accounts.get_table().list_ids(first_account..)).map(|&account| KnownAccount {
                 account,
                 version: self.accounts.get_pointer_version(),
                 presence: AccountPresence::Held,

@@ -192,7 +192,7 @@ impl RegionState {
 
         let version = self.accounts.state_version.saturating_add(1);
         let states = (self.accounts.get_table().iter())
-            .map(|(&id, account)| (Some(id), &account.state))
+            .map(|(&id, account)| (Some(id), &*account.state))
             .chain([(None, self.accounts.get_application_state())]);
         let tail_entries: Vec<_> = states
             .flat_map(|(account, state)| state.iter().map(move |entry| (account, entry)))

@@ -1,37 +1,52 @@
-//! A snapshot whose cells are encoded later, on any thread.
+//! A snapshot that is encoded later, on any thread.
 //!
-//! Invariant: it shares the columns of its state, which copies a column before it next writes it.
-//! Later records therefore never change the result.
+//! Invariant: it shares the columns and the account pages of its state, which copies one before it
+//! next writes it. Later records therefore never change the result.
 
 use std::fmt;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
+use zinc_flux_blob::{BlobError, Snapshot};
 
-type Encoder = Box<dyn FnOnce() -> Bytes + Send>;
+type Encoder = Box<dyn FnOnce() -> Result<Snapshot, BlobError> + Send>;
 
 /// The result of [`RegionState::capture_snapshot`](crate::RegionState::capture_snapshot). Clones
 /// share one encoding.
 #[derive(Clone)]
 pub struct LazySnapshot {
-    bytes: Arc<LazyLock<Bytes, Encoder>>,
+    result: Arc<LazyLock<Result<Snapshot, BlobError>, Encoder>>,
+    packed_form: Arc<OnceLock<Bytes>>,
     estimated_bytes: usize,
 }
 
 impl LazySnapshot {
     pub(super) fn new(estimated_bytes: usize, encoder: Encoder) -> Self {
         Self {
-            bytes: Arc::new(LazyLock::new(encoder)),
+            result: Arc::new(LazyLock::new(encoder)),
+            packed_form: Arc::default(),
             estimated_bytes,
         }
     }
 
     /// Returns the snapshot. The first call encodes it, and concurrent ones wait for that.
-    pub fn encode(&self) -> &Bytes {
-        &self.bytes
+    pub fn encode_with_blobs(&self) -> Result<&Snapshot, BlobError> {
+        (**self.result).as_ref().map_err(BlobError::clone)
     }
 
-    /// Returns the approximate size without encoding anything.
+    /// Returns the [packed](Snapshot::pack) form of the snapshot.
+    ///
+    /// # Panics
+    ///
+    /// Panics if a blob is unreadable.
+    pub fn encode(&self) -> &Bytes {
+        self.packed_form.get_or_init(|| {
+            (self.encode_with_blobs().and_then(Snapshot::pack))
+                .unwrap_or_else(|error| panic!("a snapshot is unreadable: {error}"))
+        })
+    }
+
+    /// Returns the approximate size, blobs included, without encoding anything.
     pub fn estimate_bytes(&self) -> usize {
         self.estimated_bytes
     }
@@ -39,7 +54,7 @@ impl LazySnapshot {
 
 impl PartialEq for LazySnapshot {
     fn eq(&self, other: &Self) -> bool {
-        self.encode() == other.encode()
+        self.encode_with_blobs() == other.encode_with_blobs()
     }
 }
 

@@ -77,7 +77,7 @@ impl RegionState {
         let columns = (0..).map_while(|quantity| self.get_cells(QuantityId(quantity)));
         let list_nonzero_cells =
             |values: Vec<u64>| (0..).zip(values).filter(|&(_, value)| value != 0).collect();
-        let report = self.build_cut_report();
+        let report = self.begin_cut_report();
         MergePayload {
             region: self.id,
             cells: columns.map(list_nonzero_cells).collect(),
@@ -108,8 +108,9 @@ impl RegionState {
         let mut duplicate_ids = Vec::from_iter(payload.list_accounts());
         duplicate_ids.retain(|&id| self.accounts.holds_account(id));
         for id in duplicate_ids {
-            let account = payload.accounts.get_mut(id).expect("the ID was listed");
-            raise_versions(&mut account.state, last_version);
+            payload.accounts.update(id, |contents| {
+                raise_versions(&mut contents.account.state, last_version);
+            });
         }
         payload.state_version = payload.state_version.max(last_version.saturating_add(1));
     }

@@ -4,9 +4,11 @@
 //! Frames, acknowledgements, reads and cuts are built from it alone, so nothing leaves a region
 //! before the record that it reflects has committed.
 
+mod account_import;
 mod account_table;
 mod accounts;
 mod apply;
+mod arrivals;
 mod contents;
 mod cut;
 mod deliveries;
@@ -30,6 +32,7 @@ mod message;
 mod migration;
 mod occupancy;
 mod offers;
+mod paging;
 mod parcel;
 mod reasons;
 mod receipts;
@@ -41,10 +44,13 @@ mod undo;
 
 use std::collections::BTreeMap;
 
-pub use account_table::AccountTable;
+pub use account_import::AccountImport;
+pub use account_table::{
+    AccountMemory, AccountState, AccountTable, EvictedAccounts, PackedAccounts,
+};
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
-pub use cut::{Cut, CutError, CutMarker};
+pub use cut::{Cut, CutError, CutMarker, LazyReport};
 pub use deliveries::StreamId;
 pub(crate) use deliveries::{Delivery, Payload};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
@@ -66,6 +72,7 @@ pub use merge_payload::MergePayload;
 pub use message::{Message, MessageKind};
 pub use migration::{MigrationError, SettledCut};
 pub use occupancy::Occupancy;
+pub use paging::AccountPager;
 pub(crate) use receipts::HistoryId;
 pub use receipts::HistoryReceipts;
 pub use topology::Removal;

@@ -171,7 +171,10 @@ impl RegionState {
                 Sign::Credit.apply_checked(location, quantity, balance, amount)?,
             );
         }
-        merge_state(&mut merged.state, &account.state);
+        match merged.state.is_empty() {
+            true => merged.state = account.state.clone(),
+            false => merge_state(&mut merged.state, &account.state),
+        }
         let refunds = merge_offers(account_id, &mut merged, account);
         Ok((merged, refunds))
     }

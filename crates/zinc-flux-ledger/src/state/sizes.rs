@@ -44,7 +44,7 @@ pub(super) fn measure_received_offers(account: &Account) -> usize {
 
 /// Returns what `account` adds to its region's state bytes.
 pub(super) fn measure_account(account: &Account) -> usize {
-    measure_state(&account.state)
+    account.state.measure_bytes()
         + measure_received_offers(account)
         + account.offers.get_made().len() * MADE_OFFER_BYTES
 }

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_blob::{Blob, BlobError, Snapshot};
 
+use super::account_table::BlobLayout;
 use super::accounts::AccountStore;
 use super::deliveries::DeliveryHistories;
 use super::departures::decode_departures;
@@ -14,14 +16,21 @@ use super::lazy_snapshot::LazySnapshot;
 use super::legacy::{decode_accounts, read_format_2_value, read_format_3_value, read_links};
 use super::sizes::measure_parcel;
 
-use super::{HistoryPosition, Link, RegionState};
+use super::{AccountTable, HistoryPosition, Link, Payload, RegionState};
+use crate::audit::add_totals;
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
 use crate::fields::LoggedFields;
 use crate::limits::{
     MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_INITIAL_STATE_VERSION, MAX_LANE_COUNT, MAX_LINK_COUNT,
     MAX_QUANTITY_COUNT, MAX_REGION_VALUE_COUNT,
 };
-use crate::{AccountId, CutMarker, LinkDefinition, RegionContents, RegionDefinition};
+use crate::{
+    Account, AccountId, ApplicationState, CutMarker, LinkDefinition, RegionContents,
+    RegionDefinition,
+};
+
+/// The approximate size of an encoded account ID, balance or forwarding record.
+const ESTIMATED_ITEM_BYTES: usize = 8;
 
 /// An optional part of a snapshot. Sections follow the fields, so a snapshot without any stays valid.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +38,8 @@ enum Section {
     DeliveryHistories(DeliveryHistories),
     TailStart(HistoryPosition),
     CheckpointModeRevision(Option<u64>),
+    /// The snapshot's blobs hold further accounts.
+    PackedAccounts(BlobLayout),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -49,6 +60,24 @@ fn append_fields(
     snapshot
 }
 
+/// Returns the greatest version in the `state` of a new region or account, or 0.
+fn find_greatest_version(state: &ApplicationState) -> Result<u64, DecodeError> {
+    state.values().try_fold(0, |version, entry| {
+        let is_valid = (1..=MAX_INITIAL_STATE_VERSION).contains(&entry.version);
+        check_field(is_valid, "state entry version", entry.version as usize)?;
+        Ok(entry.version.max(version))
+    })
+}
+
+/// Removes the zero balances of an account of a new region. Returns its greatest version.
+pub(super) fn prepare_initial_account(account: &mut Account) -> Result<u64, DecodeError> {
+    account.balances.retain(|_, balance| *balance != 0);
+    let offer_count = account.offers.count_offers();
+    check_field(offer_count == 0, "initial offer count", offer_count)?;
+    let state = account.state.load_copy()?;
+    find_greatest_version(&state)
+}
+
 impl RegionState {
     /// Creates a region at tick 0. The sums of `contents` become its initial totals.
     pub fn new(
@@ -56,25 +85,26 @@ impl RegionState {
         contents: RegionContents,
     ) -> Result<Self, DecodeError> {
         let RegionContents {
-            mut columns,
+            columns,
             mut accounts,
             state: application_state,
         } = contents;
-        for account in accounts.values_mut() {
-            account.balances.retain(|_, balance| *balance != 0);
-            let offer_count = account.offers.count_offers();
-            check_field(offer_count == 0, "initial offer count", offer_count)?;
-        }
-        let states = accounts
-            .values()
-            .map(|account| &account.state)
-            .chain([&application_state]);
         let mut state_version = 0;
-        for entry in states.flat_map(|state| state.values()) {
-            let is_valid = (1..=MAX_INITIAL_STATE_VERSION).contains(&entry.version);
-            check_field(is_valid, "state entry version", entry.version as usize)?;
-            state_version = state_version.max(entry.version);
+        for account in accounts.values_mut() {
+            state_version = state_version.max(prepare_initial_account(account)?);
         }
+        let accounts = (AccountTable::from_iter(accounts), state_version);
+        Self::from_parts(definition, columns, accounts, application_state)
+    }
+
+    /// Like [`new`](Self::new). The `table` holds prepared accounts, whose versions reach `state_version`.
+    pub(super) fn from_parts(
+        definition: &RegionDefinition,
+        mut columns: Vec<Vec<u64>>,
+        (table, state_version): (AccountTable, u64),
+        application_state: ApplicationState,
+    ) -> Result<Self, DecodeError> {
+        let state_version = state_version.max(find_greatest_version(&application_state)?);
         let mut state = Self {
             format_version: FORMAT_VERSION,
             id: definition.id,
@@ -90,7 +120,7 @@ impl RegionState {
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
             accounts: AccountStore::new(
-                Vec::from_iter(accounts).into(),
+                table,
                 Default::default(),
                 application_state,
                 state_version,
@@ -124,12 +154,9 @@ impl RegionState {
             )?;
             state.fields.push_field(cell_count, column, &state.links);
         }
-        let totals = state
-            .fields
-            .sum_cells(&state.links)
-            .into_iter()
-            .zip(state.accounts.sum_balances(state.quantities.len()));
-        state.initial_totals = totals.map(|(cells, accounts)| cells + accounts).collect();
+        let account_totals = state.accounts.finish_loading(state.quantities.len())?;
+        state.initial_totals = state.fields.sum_cells(&state.links);
+        add_totals(&mut state.initial_totals, &account_totals.balances);
         Ok(state)
     }
 
@@ -151,41 +178,73 @@ impl RegionState {
         }
     }
 
-    /// Encodes everything except the retained cuts. Equal states have equal snapshots.
+    /// Encodes everything except the retained cuts, without blobs. Equal states have equal snapshots.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the state of an account is on disk and unreadable.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let mut head = self.encode_head();
+        self.encode_data(self.accounts.get_table(), None)
+    }
+
+    /// Like [`encode_snapshot`](Self::encode_snapshot), but a large region's accounts are in blobs. Those
+    /// that an earlier snapshot or an eviction has written are neither read nor encoded again.
+    pub fn encode_with_blobs(&self) -> Result<Snapshot, BlobError> {
+        let parcels = self.links.iter().flat_map(|link| &link.parcels);
+        for account in (parcels.map(|parcel| &parcel.account)).chain(
+            (self.deliveries.list_pending()).filter_map(|delivery| match &delivery.payload {
+                Payload::Account(_, account) => Some(account),
+                Payload::Message(_) => None,
+            }),
+        ) {
+            account.state.load()?;
+        }
+        let table = self.accounts.get_table();
+        if !table.is_packable() {
+            table.load_states()?;
+            return Ok(bytes::Bytes::from(self.encode_snapshot()).into());
+        }
+        let packed = table.pack(false)?;
+        let (oversized_accounts, (layout, blobs)) =
+            (table.load_oversized(&packed)?, packed.encode_blobs());
+        let data = self.encode_data(&oversized_accounts, Some(layout)).into();
+        Ok(Snapshot { data, blobs })
+    }
+
+    /// Like [`encode_with_blobs`](Self::encode_with_blobs), but takes no time per cell, account or command
+    /// until the result is encoded.
+    pub fn capture_snapshot(&self) -> LazySnapshot {
+        let mut state = self.clone();
+        state.cuts = Default::default();
+        let table = self.accounts.get_table();
+        let estimated_bytes = self.feed.measure_bytes()
+            + self.keys.measure_bytes()
+            + estimate_field_bytes(&self.fields)
+            + (self.links.iter().map(|link| link.parcel_bytes)).sum::<usize>()
+            + self.deliveries.measure_outbox()
+            + self.held_messages.get_byte_count()
+            + self.accounts.get_state_bytes()
+            + ESTIMATED_ITEM_BYTES
+                * (table.len()
+                    + self.accounts.get_balance_count()
+                    + self.accounts.departures.len());
+        LazySnapshot::new(estimated_bytes, Box::new(move || state.encode_with_blobs()))
+    }
+
+    fn encode_data(&self, accounts: &impl Serialize, layout: Option<BlobLayout>) -> Vec<u8> {
+        let mut head = self.encode_head(accounts);
         head.reserve(self.feed.measure_bytes() + self.keys.measure_bytes());
         write_value(&(&self.keys, self.command_count, &self.feed), &mut head);
         self.write_tail(&mut head);
-        append_fields(head, &self.fields, &self.links, &self.encode_sections())
-    }
-
-    /// Like [`encode_snapshot`](Self::encode_snapshot), but takes no time per cell or per command until
-    /// the result is encoded.
-    pub fn capture_snapshot(&self) -> LazySnapshot {
-        let (mut head, fields, links) =
-            (self.encode_head(), self.fields.clone(), self.links.clone());
-        let sections = self.encode_sections();
-        let commands = (self.keys.clone(), self.command_count, self.feed.clone());
-        let mut tail = Vec::new();
-        self.write_tail(&mut tail);
-        let remaining_bytes = self.feed.measure_bytes()
-            + self.keys.measure_bytes()
-            + tail.len()
-            + estimate_field_bytes(&fields)
-            + sections.len();
-        let estimated_bytes = head.len() + remaining_bytes;
-        let encode = move || {
-            head.reserve(remaining_bytes);
-            write_value(&commands, &mut head);
-            head.extend_from_slice(&tail);
-            append_fields(head, &fields, &links, &sections).into()
-        };
-        LazySnapshot::new(estimated_bytes, Box::new(encode))
+        let mut sections = self.encode_sections();
+        if let Some(layout) = layout {
+            write_value(&Section::PackedAccounts(layout), &mut sections);
+        }
+        append_fields(head, &self.fields, &self.links, &sections)
     }
 
     /// Encodes the part of a snapshot that precedes the keys and the feed.
-    fn encode_head(&self) -> Vec<u8> {
+    fn encode_head(&self, accounts: &impl Serialize) -> Vec<u8> {
         let mut snapshot = vec![self.format_version];
         write_value(&self.id, &mut snapshot);
         write_value(&self.cell_count, &mut snapshot);
@@ -196,7 +255,7 @@ impl RegionState {
         write_value(&self.tick_rate, &mut snapshot);
         write_value(&self.marker, &mut snapshot);
         write_value(&self.links, &mut snapshot);
-        write_value(self.accounts.get_table(), &mut snapshot);
+        write_value(accounts, &mut snapshot);
         write_value(&self.accounts.departures, &mut snapshot);
         write_value(self.accounts.get_application_state(), &mut snapshot);
         write_value(&self.accounts.state_version, &mut snapshot);
@@ -237,8 +296,21 @@ impl RegionState {
     }
 
     /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot), in this or
-    /// an earlier format.
+    /// an earlier format, or the [packed](Snapshot::pack) form of a snapshot with blobs.
     pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        if Snapshot::has_packed_blobs(snapshot) {
+            return Self::decode_with_blobs(&Snapshot::unpack(snapshot.to_vec().into())?);
+        }
+        Self::decode_data(snapshot, &[])
+    }
+
+    /// Decodes and validates the result of [`encode_with_blobs`](Self::encode_with_blobs). It reads the
+    /// blobs with the accounts' balances, and retains those with their states.
+    pub fn decode_with_blobs(snapshot: &Snapshot) -> Result<Self, DecodeError> {
+        Self::decode_data(&snapshot.data, &snapshot.blobs)
+    }
+
+    fn decode_data(snapshot: &[u8], blobs: &[Blob]) -> Result<Self, DecodeError> {
         let mut reader = Reader::open_versioned(snapshot)?;
         // The initializers run in the order of the encoding.
         let mut state = Self {
@@ -279,14 +351,6 @@ impl RegionState {
         state.topology.removal = read_format_3_value(&mut reader)?;
         state.topology.frozen_feeds = read_format_3_value(&mut reader)?;
         let arrivals: Vec<(u64, AccountId)> = read_format_3_value(&mut reader)?;
-        for (log_index, account) in arrivals {
-            check_field(
-                state.accounts.holds_account(account),
-                "arrived account",
-                account.0 as usize,
-            )?;
-            state.accounts.arrival_indexes.insert(account, log_index);
-        }
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
@@ -297,12 +361,19 @@ impl RegionState {
                 Section::CheckpointModeRevision(revision) => {
                     state.checkpoint_mode_revision = revision
                 }
+                Section::PackedAccounts(layout) => state.accounts.load_packed(layout, blobs)?,
                 Section::DeliveryHistories(histories) => {
                     state.deliveries.restore_histories(histories)?
                 }
             }
         }
         reader.check_end()?;
+        state.accounts.finish_loading(quantity_count)?;
+        for (log_index, account) in arrivals {
+            let is_resident = state.accounts.holds_account(account);
+            check_field(is_resident, "arrived account", account.0 as usize)?;
+            state.accounts.arrivals.insert(account, log_index);
+        }
         state.recount_bytes();
         Ok(state)
     }
@@ -346,7 +417,7 @@ impl RegionState {
         *checkpoint_mode_revision = None;
         history.is_restored = true;
         deliveries.reset_epochs();
-        accounts.arrival_indexes.clear();
+        accounts.arrivals = Default::default();
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.
@@ -381,13 +452,8 @@ impl RegionState {
         )?;
         self.check_links(self.links.iter())?;
         let parcels = self.links.iter().flat_map(|link| &link.parcels);
-        let accounts = self
-            .accounts
-            .get_table()
-            .values()
-            .chain(parcels.map(|parcel| &parcel.account));
         let messages = self.held_messages.get_messages().values();
-        (accounts.flat_map(|account| account.list_units()))
+        (parcels.flat_map(|parcel| parcel.account.list_units()))
             .chain(messages.flat_map(|message| message.assets.list_units()))
             .chain(
                 (self.deliveries.list_pending()).flat_map(|delivery| delivery.payload.list_units()),

@@ -28,7 +28,7 @@ fn frame_from_after_the_cut_is_credited_after_the_receivers_marker() {
     let state_at_cut =
         RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap().encode()).unwrap();
     assert_eq!(state_at_cut.get_cut_contents().cells[0][0], 1000);
-    assert_eq!(state_at_cut.build_cut_report(), cut.report);
+    assert_eq!(state_at_cut.build_cut_report(), *cut.report);
 }
 
 #[test]

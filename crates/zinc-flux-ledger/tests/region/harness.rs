@@ -414,7 +414,7 @@ impl World {
     /// Audits the latest epoch from the cuts that the regions have.
     pub fn collect_audit(&self) -> AuditResult {
         let find_report =
-            |region: &Region| Some(region.state.get_cut(self.epoch).ok()?.report.clone());
+            |region: &Region| Some((*region.state.get_cut(self.epoch).ok()?.report).clone());
         audit_cut(
             self.epoch,
             &self.regions.iter().map(find_report).collect::<Vec<_>>(),

@@ -52,7 +52,7 @@ fn added_account_has_no_version_of_a_closed_one() {
     let old_version = cluster.put_entry(REGION_0, Some(PLAYER), None);
     cluster.execute_operation(REGION_0, Operation::CloseAccount { account: PLAYER });
     let mut region = build_region(DUNGEON);
-    region.contents.accounts.entry(PLAYER).or_default().state = build_entries();
+    region.contents.accounts.entry(PLAYER).or_default().state = build_entries().into();
     cluster.apply_change(build_addition(vec![region], &[]));
     assert_eq!(cluster.put_entry(DUNGEON, Some(PLAYER), old_version), None);
 }

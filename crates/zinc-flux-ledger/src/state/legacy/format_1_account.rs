@@ -12,7 +12,7 @@ type Format1Account = (Balances, ApplicationState);
 fn convert_account((balances, state): Format1Account) -> Account {
     Account {
         balances,
-        state,
+        state: state.into(),
         ..Account::default()
     }
 }

@@ -217,7 +217,7 @@ fn decode_region(registry: Registry<'_>, region: NewRegion) -> ApiResult<control
                 id,
                 Account {
                     balances,
-                    state,
+                    state: state.into(),
                     ..Account::default()
                 },
             )
