@@ -27,7 +27,7 @@ mod relay;
 mod request;
 mod route;
 
-pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost};
+pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost, estimate_flat_cost};
 pub use config::{CoreConfig, Now, Tuning};
 pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;

@@ -35,6 +35,7 @@ const TAG_FORMAT_1_COMMAND: u8 = 9;
 const TAG_EVENT: u8 = 10;
 const TAG_COMMAND: u8 = 11;
 const TAG_EFFECTS: u8 = 12;
+const TAG_FLAT_COMMANDS: u8 = 13;
 const TAG_DEFERRED_SOURCES: u8 = 20;
 const TAG_DEFERRED_SINKS: u8 = 21;
 const TAG_REWINDABLE_SOURCES: u8 = 22;
@@ -76,14 +77,14 @@ impl<'a> LoggedCommand<'a> {
         })
     }
 
-    /// Reads the next entry if it is an [`Entry::Command`].
+    /// Reads the next entry if it is a [`CommandEntry::Single`].
     #[inline]
     pub fn read_next(reader: &mut Reader<'a>) -> Option<Result<Self, DecodeError>> {
         (reader.get_remainder().first() == Some(&TAG_COMMAND))
             .then(|| reader.read_byte().and_then(|_| Self::read(reader)))
     }
 
-    /// Appends an [`Entry::Command`].
+    /// Appends a [`CommandEntry::Single`].
     pub fn write(&self, record: &mut Vec<u8>) {
         let flags = u8::from(self.has_outputs) | u8::from(self.has_source_or_sink) << 1;
         record.extend([TAG_COMMAND, flags]);
@@ -91,6 +92,39 @@ impl<'a> LoggedCommand<'a> {
         write_bytes(self.feed_entry, record);
         write_bytes(self.effects, record);
     }
+}
+
+/// What consecutive flat commands have in common. All were applied, and none has an output.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FlatRunHeader<'a> {
+    /// The feed's sequence number before the first command.
+    pub previous_sequence: u64,
+    pub unix_time_ms: u64,
+    pub tick: u64,
+    pub caller: &'a str,
+}
+
+impl FlatRunHeader<'_> {
+    /// Starts a [`CommandEntry::FlatRun`]. Returns the offset of its items, for [`finish_flat_run`].
+    pub fn write(&self, record: &mut Vec<u8>) -> usize {
+        record.push(TAG_FLAT_COMMANDS);
+        write_value(self, record);
+        record.extend(0_u32.to_le_bytes());
+        record.len()
+    }
+}
+
+/// Ends the run whose items start at `item_offset`.
+pub(crate) fn finish_flat_run(item_offset: usize, record: &mut [u8]) {
+    let (head, items) = record.split_at_mut(item_offset);
+    *head.last_chunk_mut().expect("a header ends with the size") =
+        (items.len() as u32).to_le_bytes();
+}
+
+pub(crate) enum CommandEntry<'a> {
+    Single(LoggedCommand<'a>),
+    /// The items of flat commands, whose operations are also their effects.
+    FlatRun(FlatRunHeader<'a>, &'a [u8]),
 }
 
 fn write_bytes(bytes: &[u8], record: &mut Vec<u8>) {
@@ -146,7 +180,7 @@ pub(crate) enum Entry<'a> {
     },
     /// Increments the tick number.
     Tick,
-    Command(LoggedCommand<'a>),
+    Command(CommandEntry<'a>),
     /// Effects without a command.
     Effects(&'a [u8]),
     /// A command that replicas execute again. `bytes` is the encoding of `feed_entry`.
@@ -311,7 +345,12 @@ impl<'a> Entry<'a> {
                 differences: CellVector::read(reader, cell_count)?,
             },
             TAG_TICK => Self::Tick,
-            TAG_COMMAND => Self::Command(LoggedCommand::read(reader)?),
+            TAG_COMMAND => Self::Command(CommandEntry::Single(LoggedCommand::read(reader)?)),
+            TAG_FLAT_COMMANDS => {
+                let (header, size_bytes) = reader.read_value()?;
+                let items = reader.read_bytes(u32::from_le_bytes(size_bytes).into())?;
+                Self::Command(CommandEntry::FlatRun(header, items))
+            }
             TAG_EFFECTS => Self::Effects(reader.read_value()?),
             TAG_FORMAT_1_COMMAND => {
                 let fingerprint = u64::from_le_bytes(reader.read_value()?);

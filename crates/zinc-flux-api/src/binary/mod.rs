@@ -6,11 +6,13 @@
 
 mod command;
 mod field;
+mod flat;
 mod reply;
 #[cfg(test)]
 mod tests;
 
 pub use command::{decode_command, encode_command, read_command_region};
+pub use flat::decode_flat_command;
 pub use reply::{decode_reply, encode_reply};
 
 /// The value of the `Upgrade` header.

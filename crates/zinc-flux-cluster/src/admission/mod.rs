@@ -12,13 +12,15 @@ use std::time::Duration;
 pub use credits::SharedCredits;
 pub(crate) use credits::{CreditTable, Ticket};
 pub(crate) use slices::{RequestStep, SliceScheduler};
-use zinc_flux_ledger::{AssetSelection, Command, Operation};
+use zinc_flux_ledger::{AssetSelection, Command, CommandBatch, FlatOperation, Operation};
 
 /// The cost of a request, besides that of its commands.
 pub(crate) const REQUEST_COST: usize = 1024;
 pub(crate) const DELIVERY_COST: usize = 1024;
 const COMMAND_COST: usize = 512;
 const OPERATION_COST: usize = 256;
+const FLAT_COMMAND_COST: usize = 128;
+const FLAT_OPERATION_COST: usize = 128;
 const ASSET_COST: usize = 192;
 
 /// The sizes that admission uses, in units of [`estimate_command_cost`]. Simulations shrink them, so
@@ -46,8 +48,31 @@ impl Default for AdmissionConfig {
     }
 }
 
+/// Returns the cost of commands that a [`CommandBatch`] keeps flat.
+pub const fn estimate_flat_cost(command_count: usize, operation_count: usize) -> usize {
+    command_count * FLAT_COMMAND_COST + operation_count * FLAT_OPERATION_COST
+}
+
+/// Returns the sum of the [costs](estimate_command_cost) of the commands in `batch`.
+pub(crate) fn estimate_batch_cost(batch: &CommandBatch) -> usize {
+    let (command_count, operation_count) = batch.count_flat_commands();
+    let general_costs = batch
+        .get_general_commands()
+        .iter()
+        .map(estimate_general_cost);
+    estimate_flat_cost(command_count, operation_count) + general_costs.sum::<usize>()
+}
+
 /// Returns the cost of `command`. A unit is about 2 ns of a leader's time, and at most a byte of memory.
 pub fn estimate_command_cost(command: &Command) -> usize {
+    let is_flat = |operation| FlatOperation::from_operation(operation).is_some();
+    match command.operations.iter().all(is_flat) {
+        true => estimate_flat_cost(1, command.operations.len()),
+        false => estimate_general_cost(command),
+    }
+}
+
+fn estimate_general_cost(command: &Command) -> usize {
     let estimate_assets =
         |assets: &AssetSelection| (assets.amounts.len() + assets.entries.len()) * ASSET_COST;
     let costs = command.operations.iter().map(|operation| match operation {

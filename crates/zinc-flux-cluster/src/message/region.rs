@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandError, CommandKey,
-    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
+    AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandBatch, CommandError,
+    CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
     HistoryReceipts, KnownAccount, MergePayload, Occupancy, QuantityDefinition, QuantityId,
     RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
 };
 
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
-use crate::admission::{DELIVERY_COST, REQUEST_COST, estimate_command_cost};
+use crate::admission::{DELIVERY_COST, REQUEST_COST, estimate_batch_cost};
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -111,13 +111,15 @@ pub enum RegionRequest {
     /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats.
     /// The key is retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
+    /// Like `ExecuteCommands`, which the node converts to this form under its lock.
+    ExecuteBatch(Arc<CommandBatch>),
 }
 
 /// A request that only the control plane or a coordinator may send to a region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RegionPeerRequest {
     /// The form of [`RegionRequest::ExecuteCommands`] that a pending request shares with its handler.
-    ExecuteCommands(Arc<Vec<Command>>),
+    ExecuteCommands(Arc<CommandBatch>),
     TraceAccount(TraceRequest),
     ListAccounts(ListRequest),
     /// Drops the forwarding records of these accounts and versions. Returns `Committed`.
@@ -142,7 +144,7 @@ pub(crate) enum RegionPeerRequest {
     /// Returns `Occupancy`. The read is linearizable.
     ReadOccupancy,
     /// Returns `Commands`, from the keys of this removed region.
-    ReplayCommands(RegionId, Arc<Vec<Command>>),
+    ReplayCommands(RegionId, Arc<CommandBatch>),
     /// Answers the `ReadFeed` or `ReadChanges` that was sent to this removed region, from its feed.
     ReadFrozenFeed(RegionId, Box<RegionRequest>),
 }
@@ -158,7 +160,11 @@ impl From<RegionRequest> for AnyRegionRequest {
     fn from(request: RegionRequest) -> Self {
         match request {
             RegionRequest::ExecuteCommands(commands) => {
-                Self::Peer(RegionPeerRequest::ExecuteCommands(commands.into()))
+                let batch = CommandBatch::from_iter(commands);
+                Self::Peer(RegionPeerRequest::ExecuteCommands(batch.into()))
+            }
+            RegionRequest::ExecuteBatch(batch) => {
+                Self::Peer(RegionPeerRequest::ExecuteCommands(batch))
             }
             _ => Self::Public(request),
         }
@@ -206,27 +212,23 @@ impl AnyRegionRequest {
         }
     }
 
-    pub(crate) fn get_commands(&self) -> &[Command] {
+    pub(crate) fn get_commands(&self) -> &CommandBatch {
+        static EMPTY_BATCH: CommandBatch = CommandBatch::new(String::new());
         match self {
             Self::Peer(
                 RegionPeerRequest::ExecuteCommands(commands)
                 | RegionPeerRequest::ReplayCommands(_, commands),
             ) => commands,
-            _ => &[],
+            _ => &EMPTY_BATCH,
         }
     }
 
-    /// Returns the [cost](estimate_command_cost) of the request with its commands or deliveries.
+    /// Returns the [cost](estimate_batch_cost) of the request with its commands or deliveries.
     pub(crate) fn estimate_cost(&self) -> usize {
         if let Self::Peer(RegionPeerRequest::Deliver(batch)) = self {
             return REQUEST_COST + batch.count_deliveries() * DELIVERY_COST;
         }
-        REQUEST_COST
-            + self
-                .get_commands()
-                .iter()
-                .map(estimate_command_cost)
-                .sum::<usize>()
+        REQUEST_COST + estimate_batch_cost(self.get_commands())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use zinc_flux_ledger::{Command, RegionId, RegionState};
+use zinc_flux_ledger::{CommandBatch, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::NodeCore;
@@ -93,15 +93,9 @@ impl NodeCore {
 
     /// Returns the indexes of the `commands` that may have to wait for the registry or an offer. In a
     /// request of their own they delay no other command.
-    pub fn list_slow_commands(&self, region: RegionId, commands: &[Command]) -> Vec<usize> {
-        let Some(state) = self.regions.get_state(region) else {
-            return Vec::new();
-        };
-        (0..commands.len())
-            .filter(|&index| {
-                !state.holds_accounts(&commands[index]) || state.lacks_offer(&commands[index])
-            })
-            .collect()
+    pub fn list_slow_commands(&self, region: RegionId, commands: &CommandBatch) -> Vec<usize> {
+        (self.regions.get_state(region))
+            .map_or_else(Vec::new, |state| state.list_slow_commands(commands))
     }
 
     /// Returns the regions that have a replica on this node, in ascending order.

@@ -112,9 +112,8 @@ fn list_missing_accounts(
     let (mut accounts, mut has_ready_command) = (MissingAccounts::new(), false);
     match request {
         AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
-            for command in commands.iter() {
-                has_ready_command |= !leader.collect_missing_accounts(command, &mut accounts);
-            }
+            let waiting_count = leader.collect_missing_batch_accounts(commands, &mut accounts);
+            has_ready_command = waiting_count < commands.len();
         }
         AnyRegionRequest::Public(RegionRequest::ClaimAccounts(ids)) => {
             let find_missing = |&id| Some((id, leader.find_missing_account(id, true)?));
@@ -134,7 +133,8 @@ fn find_offer_wait(leader: &mut RegionLeader, request: &AnyRegionRequest) -> Opt
     let AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) = request else {
         return None;
     };
-    (commands.iter().any(|command| leader.awaits_offer(command))).then_some(match commands.len() {
+    let mut general_commands = commands.get_general_commands().iter();
+    (general_commands.any(|command| leader.awaits_offer(command))).then_some(match commands.len() {
         1 => MAX_SHORT_WAIT,
         _ => MAX_BATCH_OFFER_WAIT,
     })

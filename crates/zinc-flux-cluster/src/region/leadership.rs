@@ -419,6 +419,7 @@ impl Leadership {
             ) => self.begin_read(context, reply_to, request),
             Public(
                 RegionRequest::ExecuteCommands(_)
+                | RegionRequest::ExecuteBatch(_)
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks

@@ -68,8 +68,7 @@ impl ViewGate {
             else {
                 return Some(request);
             };
-            let commands = (commands.iter()).filter(|command| leader.needs_current_view(command));
-            let keys = Vec::from_iter(commands.map(|command| command.key));
+            let keys = leader.list_view_dependent_keys(commands);
             if keys.is_empty() || self.pending_refreshes.len() >= MAX_REFRESH_COUNT {
                 return Some(request);
             }

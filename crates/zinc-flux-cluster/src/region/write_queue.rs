@@ -88,11 +88,15 @@ impl WriteQueue {
         let (now, commands) = (context.now.monotonic, request.get_commands());
         check_count("command", commands.len())?;
         let (mut round, mut admission) = (self.round, None);
-        if let Some(command) = commands.first() {
+        if !commands.is_empty() {
             let cost = request.estimate_cost();
             context.queue_credits.commit_allowance = context.get_commit_allowance();
-            let ticket =
-                (context.queue_credits).admit_request(now, self.region, &command.caller, cost)?;
+            let ticket = (context.queue_credits).admit_request(
+                now,
+                self.region,
+                commands.get_caller(),
+                cost,
+            )?;
             let position = self
                 .caller_positions
                 .entry(ticket.caller.clone())

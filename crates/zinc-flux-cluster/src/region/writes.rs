@@ -219,8 +219,8 @@ fn execute_write(
                 heir: Some(leader.get_id()),
             };
             let results = commands
-                .iter()
-                .map(|command| leader.replay_command(region, command));
+                .list_commands()
+                .map(|command| leader.replay_command(region, &command));
             let results = results.collect::<Option<_>>().ok_or(error)?;
             return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }

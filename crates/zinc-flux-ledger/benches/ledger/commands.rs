@@ -59,7 +59,7 @@ fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
     for batch_index in 0..batch_count {
         let elapsed_ms = batch_index * BATCH_LENGTH / COMMANDS_PER_MS;
         let (unix_time_ms, first_bits) = (START_TIME_MS + elapsed_ms, random.u128(..) << 16);
-        let commands = Vec::from_iter((0..BATCH_LENGTH).map(|index| {
+        let commands = CommandBatch::from_iter((0..BATCH_LENGTH).map(|index| {
             let key_bits = match has_consecutive_keys {
                 true => first_bits + u128::from(index),
                 false => random.u128(..),
@@ -72,10 +72,10 @@ fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
         }));
         let start_time = Instant::now();
         leader.set_time(Duration::from_millis(elapsed_ms), unix_time_ms);
-        assert!(
-            commands.iter().all(|command| {
-                !leader.collect_missing_accounts(command, &mut Default::default())
-            })
+        let missing_accounts = &mut Default::default();
+        assert_eq!(
+            leader.collect_missing_batch_accounts(&commands, missing_accounts),
+            0
         );
         let results = leader.execute_batch(&commands, unix_time_ms, false);
         assert!(results.into_iter().all(|result| result.is_ok()));

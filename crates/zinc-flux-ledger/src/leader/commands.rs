@@ -2,6 +2,8 @@
 //!
 //! Invariant: a command's effects, key and result join one record, so they commit together.
 
+mod batch;
+
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -10,10 +12,7 @@ use crate::codec::write_value;
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, LoggedCommand};
 use crate::state::{Execution, LeaderParts, Undo};
-use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation};
-
-/// A refused carry takes time in proportion to its account, but logs little. This bounds that time per record.
-const MAX_REFUSED_CARRY_BYTES: usize = 32 << 20;
+use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply};
 
 /// The encoded parts of the command that is being executed.
 #[derive(Default)]
@@ -56,49 +55,6 @@ impl RegionLeader {
     ) -> Result<CommandReply, CommandError> {
         self.log_key_clock();
         self.execute_and_log(command, unix_time_ms)
-    }
-
-    /// Executes `commands` in order, each like [`execute_command`](Self::execute_command).
-    ///
-    /// With `is_resent`, an earlier copy of the batch may have run. A command that it left without a
-    /// result is then not executed if a later one has a result.
-    pub fn execute_batch(
-        &mut self,
-        commands: &[Command],
-        unix_time_ms: u64,
-        is_resent: bool,
-    ) -> Vec<Result<CommandReply, CommandError>> {
-        let is_known = |command: &Command| !self.logged.is_new_key(command.key);
-        let last_known_index = is_resent
-            .then(|| commands.iter().rposition(is_known))
-            .flatten();
-        let mut capacity_cause = None;
-        let results = commands.iter().enumerate().map(|(index, command)| {
-            let deferral_cause = if Some(index) < last_known_index {
-                Some("a later command of the batch was already executed")
-            } else {
-                capacity_cause = capacity_cause.or_else(|| self.find_deferral_cause(command));
-                capacity_cause
-            };
-            match deferral_cause.filter(|_| self.logged.is_new_key(command.key)) {
-                Some(cause) => command.validate().and(Err(CommandError::Unavailable {
-                    cause: cause.to_owned(),
-                })),
-                None => self.execute_command(command, unix_time_ms),
-            }
-        });
-        results.collect()
-    }
-
-    /// Returns why `command` and the rest of its batch must wait for another record, if it must.
-    fn find_deferral_cause(&self, command: &Command) -> Option<&'static str> {
-        let is_carry = |operation: &Operation| matches!(operation, Operation::Carry { .. });
-        if self.record.count_write_bytes() > MAX_RECORD_WRITE_BYTES {
-            return Some("the earlier commands of the batch fill its log record");
-        }
-        (self.record.refused_carry_bytes > MAX_REFUSED_CARRY_BYTES
-            && command.operations.iter().any(is_carry))
-        .then_some("too many carries of large accounts were refused just before it")
     }
 
     /// Like [`execute_command`](Self::execute_command), for an open tick.
@@ -185,7 +141,7 @@ impl RegionLeader {
         }
         let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);
         self.check_key_date(key, present_ms)?;
-        self.logged.keys.check_capacity(command)?;
+        self.logged.keys.check_capacity(&command.operations)?;
 
         let size = self.record.count_write_bytes();
         if size > MAX_RECORD_WRITE_BYTES {

@@ -31,16 +31,16 @@ fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
     serializer.serialize_bytes(bytes)
 }
 
+/// Describes an entry whose bytes are yet to be written.
+pub(super) struct EntryHeader {
+    pub sequence: u64,
+    pub has_source_or_sink: bool,
+    pub byte_count: usize,
+}
+
 impl<'a> EncodedEntry<'a> {
     fn measure_bytes(&self) -> usize {
         ENTRY_OVERHEAD_BYTES + self.bytes.len()
-    }
-
-    fn write_to_chunk(&self, chunk: &mut Vec<u8>) {
-        let length_and_flag = (self.bytes.len() as u64) << 1 | u64::from(self.has_source_or_sink);
-        write_integer(self.sequence, chunk);
-        write_integer(length_and_flag, chunk);
-        chunk.extend_from_slice(self.bytes);
     }
 
     fn read_from_chunk(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
@@ -53,7 +53,7 @@ impl<'a> EncodedEntry<'a> {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Chunk {
     bytes: Arc<Vec<u8>>,
     /// The offset of the first retained entry.
@@ -61,6 +61,10 @@ struct Chunk {
     last_sequence: u64,
     /// The measured size of the entries that were pushed, evicted ones included.
     byte_count: usize,
+    /// The number and the measured size of the retained entries.
+    retained_count: usize,
+    retained_bytes: usize,
+    has_source_or_sink: bool,
 }
 
 impl Chunk {
@@ -102,22 +106,67 @@ impl EntryQueue {
     }
 
     pub fn push_entry(&mut self, entry: EncodedEntry) {
-        let required_bytes = MAX_HEADER_BYTES + entry.bytes.len();
-        let has_capacity = |chunk: &Chunk| chunk.bytes.len() + required_bytes <= CHUNK_BYTES;
-        if !self.chunks.back().is_some_and(has_capacity) {
-            self.chunks.push_back(Chunk {
-                bytes: Arc::new(Vec::with_capacity(CHUNK_BYTES.max(required_bytes))),
-                start_offset: 0,
-                last_sequence: 0,
-                byte_count: 0,
-            });
+        let header = EntryHeader {
+            sequence: entry.sequence,
+            has_source_or_sink: entry.has_source_or_sink,
+            byte_count: entry.bytes.len(),
+        };
+        let write_bytes = |chunk: &mut Vec<u8>| chunk.extend_from_slice(entry.bytes);
+        self.push_entries(std::iter::once((header, write_bytes)));
+    }
+
+    /// Appends entries, each given by its header and by a function that appends its bytes.
+    #[inline]
+    pub fn push_entries(
+        &mut self,
+        mut entries: impl Iterator<Item = (EntryHeader, impl FnOnce(&mut Vec<u8>))>,
+    ) {
+        let has_capacity = |bytes: &[u8], header: &EntryHeader| {
+            bytes.len() + MAX_HEADER_BYTES + header.byte_count <= CHUNK_BYTES
+        };
+        let mut next_entry = entries.next();
+        while let Some((mut header, mut write_bytes)) = next_entry {
+            if !(self.chunks.back()).is_some_and(|chunk| has_capacity(&chunk.bytes, &header)) {
+                let capacity = CHUNK_BYTES.max(MAX_HEADER_BYTES + header.byte_count);
+                self.chunks.push_back(Chunk {
+                    bytes: Arc::new(Vec::with_capacity(capacity)),
+                    ..Chunk::default()
+                });
+            }
+            let chunk = self.chunks.back_mut().expect("chunks is not empty");
+            let bytes = Arc::make_mut(&mut chunk.bytes);
+            let (mut entry_count, mut byte_count) = (0, 0);
+            next_entry = loop {
+                let flag = u64::from(header.has_source_or_sink);
+                write_integer(header.sequence, bytes);
+                write_integer((header.byte_count as u64) << 1 | flag, bytes);
+                write_bytes(bytes);
+                chunk.last_sequence = header.sequence;
+                chunk.has_source_or_sink |= header.has_source_or_sink;
+                entry_count += 1;
+                byte_count += ENTRY_OVERHEAD_BYTES + header.byte_count;
+                match entries.next() {
+                    Some(entry) if has_capacity(bytes, &entry.0) => (header, write_bytes) = entry,
+                    entry => break entry,
+                }
+            };
+            chunk.byte_count += byte_count;
+            chunk.retained_bytes += byte_count;
+            chunk.retained_count += entry_count;
+            self.byte_count += byte_count;
+            self.entry_count += entry_count;
         }
-        let chunk = self.chunks.back_mut().expect("chunks is not empty");
-        entry.write_to_chunk(Arc::make_mut(&mut chunk.bytes));
-        chunk.last_sequence = entry.sequence;
-        chunk.byte_count += entry.measure_bytes();
-        self.entry_count += 1;
-        self.byte_count += entry.measure_bytes();
+    }
+
+    /// Removes, without reading them, the oldest chunks that have no source or sink and that
+    /// [`evict_entries`](Self::evict_entries) would remove whole.
+    pub fn drop_plain_chunks(&mut self, max_byte_count: usize) {
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| {
+            !chunk.has_source_or_sink && self.byte_count - chunk.retained_bytes >= max_byte_count
+        }) {
+            self.byte_count -= chunk.retained_bytes;
+            self.entry_count -= chunk.retained_count;
+        }
     }
 
     /// Removes the oldest entries while the size exceeds `max_byte_count`.
@@ -133,6 +182,8 @@ impl EntryQueue {
             let entry = EncodedEntry::read_from_chunk(&mut reader).expect("no chunk is empty");
             self.entry_count -= 1;
             self.byte_count -= entry.measure_bytes();
+            chunk.retained_count -= 1;
+            chunk.retained_bytes -= entry.measure_bytes();
             handle_evicted_entry(entry);
             chunk.start_offset =
                 entry.bytes.as_ptr_range().end.addr() - chunk.bytes.as_ptr().addr();

@@ -2,13 +2,15 @@
 //!
 //! Invariant: a command without outputs is not decoded, so applying it allocates nothing.
 
+mod flat;
+
 use smallvec::SmallVec;
 
 use super::deliveries::Payload;
 use super::effect::{BalanceWrite, Effect, Imbalance};
 use super::{AppliedRecord, Arrival, RecordError, RegionState};
 use crate::codec::{Reader, check_field, write_value};
-use crate::record::LoggedCommand;
+use crate::record::{CommandEntry, LoggedCommand};
 use crate::{
     CommandKey, CommandOutcome, FeedEntry, Location, NoticeKind, Operation, OperationOutput,
 };
@@ -17,8 +19,20 @@ use crate::{
 const GROUP_LENGTH: usize = 32;
 
 impl RegionState {
-    /// Applies `first_command`, and some of the commands that follow it in `reader`.
+    /// Applies `entry`, and possibly commands that follow it in `reader`.
     pub(super) fn apply_commands<'a>(
+        &mut self,
+        entry: CommandEntry<'a>,
+        reader: &mut Reader<'a>,
+        summary: &mut AppliedRecord,
+    ) -> Result<(), RecordError> {
+        match entry {
+            CommandEntry::Single(command) => self.apply_single_commands(command, reader, summary),
+            CommandEntry::FlatRun(header, items) => self.apply_flat_run(header, items, summary),
+        }
+    }
+
+    fn apply_single_commands<'a>(
         &mut self,
         first_command: LoggedCommand<'a>,
         reader: &mut Reader<'a>,

@@ -1,6 +1,7 @@
 //! Tests of regions and links through the public API, without replication or I/O.
 
 mod accounts;
+mod batches;
 mod border_rule;
 mod checkpoints;
 mod commands;

@@ -179,6 +179,13 @@ fn parcel_escrow_is_bounded_by_count_and_by_bytes() {
     }
 }
 
+fn execute_batch(
+    leader: &mut RegionLeader,
+    commands: &[Command],
+) -> Vec<Result<CommandReply, CommandError>> {
+    leader.execute_batch(&commands.iter().cloned().collect(), UNIX_TIME_MS, false)
+}
+
 #[test]
 fn refused_carries_of_a_large_account_defer_later_carries_of_their_record() {
     let region = &mut World::create_pair().regions[0];
@@ -189,17 +196,16 @@ fn refused_carries_of_a_large_account_defer_later_carries_of_their_record() {
     let operations = [carry_player(1), carry_player(1)];
     let mut commands = Vec::from_iter((1..1024).map(|key| build_command(key, &operations)));
     commands.push(build_command(1024, &[mine_ore(0, 1)]));
-    let results = (region.get_leader()).execute_batch(&commands, UNIX_TIME_MS, false);
+    let results = execute_batch(region.get_leader(), &commands);
     let is_deferred =
         |result: &Result<_, _>| matches!(result, Err(CommandError::Unavailable { .. }));
     let executed_count = results.iter().position(is_deferred).unwrap();
     assert!((100..200).contains(&executed_count), "{executed_count}");
     assert!(results[executed_count..].iter().all(is_deferred));
-    let results = (region.get_leader()).execute_batch(&commands[1023..], UNIX_TIME_MS, false);
+    let results = execute_batch(region.get_leader(), &commands[1023..]);
     assert!(results[0].is_ok(), "a batch without a carry was deferred");
     region.commit_all();
-    let results =
-        (region.get_leader()).execute_batch(&commands[executed_count..], UNIX_TIME_MS, false);
+    let results = execute_batch(region.get_leader(), &commands[executed_count..]);
     assert!(results[0].is_ok());
 }
 
@@ -212,7 +218,7 @@ fn refused_carries_that_log_nothing_defer_no_later_batch() {
     let operations = [carry_player(1), Operation::CloseAccount { account }];
     let commands = Vec::from_iter((1..1024).map(|key| build_command(key, &operations)));
     let leader = region.get_leader();
-    let results = leader.execute_batch(&commands, UNIX_TIME_MS, false);
+    let results = execute_batch(leader, &commands);
     assert_eq!(results[0], Err(CommandError::AccountUnresolved { account }));
     assert!(matches!(
         results[1022],
@@ -220,6 +226,6 @@ fn refused_carries_that_log_nothing_defer_no_later_batch() {
     ));
     assert_eq!(leader.take_record(), None);
     let carry = build_command(1024, &[carry_player(1)]);
-    let results = leader.execute_batch(&[carry], UNIX_TIME_MS, false);
+    let results = execute_batch(leader, &[carry]);
     assert!(results[0].is_ok(), "the carry was deferred");
 }

@@ -1,16 +1,17 @@
 //! The fuzz target for the binary messages of command streams.
 
 use zinc_flux_api::binary::{
-    LENGTH_BYTES, decode_command, decode_reply, encode_command, encode_reply,
+    LENGTH_BYTES, decode_command, decode_flat_command, decode_reply, encode_command, encode_reply,
 };
 use zinc_flux_api::{
     Command, CommandKey, CommandResult, Location, Operation, OperationOutput, StateValue,
     StreamReply,
 };
+use zinc_flux_ledger::{self as ledger, AccountId, FlatOperation, QuantityId};
 
 use super::{apply_edits, select_sample};
 
-fn build_samples() -> [Vec<u8>; 2] {
+fn build_samples() -> [Vec<u8>; 3] {
     let (account, value) = (1.into(), StateValue(vec![2; 3]));
     let operations = vec![
         Operation::Move {
@@ -32,7 +33,7 @@ fn build_samples() -> [Vec<u8>; 2] {
             entries: vec!["sword".into()],
         },
     ];
-    let command = Command {
+    let mut command = Command {
         region: 9,
         key: CommandKey::new(10, 11),
         operations,
@@ -47,10 +48,56 @@ fn build_samples() -> [Vec<u8>; 2] {
         applied: Some(CommandResult { tick: 13, outputs }),
         ..StreamReply::default()
     };
-    let mut samples = [Vec::new(), Vec::new()];
+    let mut samples = [Vec::new(), Vec::new(), Vec::new()];
     encode_command(&command, &mut samples[0]);
     encode_reply(&reply, &mut samples[1]);
+    command.operations.truncate(1);
+    (command.operations).push(Operation::RequireAccount { account });
+    encode_command(&command, &mut samples[2]);
     samples
+}
+
+fn find_quantity(name: &[u8]) -> Option<QuantityId> {
+    (name == b"ore").then_some(QuantityId(3))
+}
+
+fn convert_to_flat(operation: &Operation) -> Option<FlatOperation> {
+    let convert_location = |location| match location {
+        Location::Cell(cell) => ledger::Location::Cell(cell),
+        Location::Account(account) => ledger::Location::Account(AccountId(account.0)),
+    };
+    match *operation {
+        Operation::Move {
+            from,
+            to,
+            ref quantity,
+            amount,
+        } => Some(FlatOperation::Move {
+            from: convert_location(from),
+            to: convert_location(to),
+            quantity: find_quantity(quantity.as_bytes())?,
+            amount: amount.0,
+        }),
+        Operation::RequireAccount { account } => Some(FlatOperation::RequireAccount {
+            account: AccountId(account.0),
+        }),
+        _ => None,
+    }
+}
+
+/// Checks that the decoder of flat commands agrees with the general one.
+fn compare_decoders(body: &[u8]) {
+    let expected = decode_command(body, Vec::new()).ok().and_then(|command| {
+        let operations: Vec<_> = command
+            .operations
+            .iter()
+            .map(convert_to_flat)
+            .collect::<Option<_>>()?;
+        (!operations.is_empty()).then_some(((command.region, command.key), operations))
+    });
+    let mut operations = Vec::new();
+    let header = decode_flat_command(body, find_quantity, &mut operations);
+    assert_eq!(header.zip(Some(operations)), expected);
 }
 
 /// Decodes a body as a command and as a reply. What is accepted must survive another encoding.
@@ -58,6 +105,7 @@ pub fn fuzz_stream(input: &[u8]) {
     let samples = build_samples();
     let (message, edits) = select_sample(&samples, input);
     let body = apply_edits(&message[LENGTH_BYTES..], edits);
+    compare_decoders(&body);
     if let Ok(command) = decode_command(&body, Vec::new()) {
         let mut message = Vec::new();
         encode_command(&command, &mut message);

@@ -38,7 +38,7 @@ impl Default for HttpLimits {
         Self {
             max_connection_count: create_limit(8192),
             max_stream_count: create_limit(256),
-            max_requests_per_s: create_limit(1_000_000),
+            max_requests_per_s: create_limit(10_000_000),
             max_buffered_bytes: create_limit(32 << 20),
             io_timeout_ms: create_limit(30_000),
         }

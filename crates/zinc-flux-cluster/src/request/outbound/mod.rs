@@ -149,15 +149,15 @@ impl OutboundRequests {
             return Ok(None);
         };
         let commands = request.get_commands();
-        let Some(command) = commands.first() else {
+        if commands.is_empty() {
             return Ok(None);
-        };
+        }
         if self.is_stalled_and_full(now, get_group_id(*region), commit_allowance) {
             return Err(RequestError::Overloaded);
         }
         let mut credits = self.credits.lock_table();
         credits.commit_allowance = commit_allowance;
-        (credits.admit_request(now, *region, &command.caller, request.estimate_cost()))
+        (credits.admit_request(now, *region, commands.get_caller(), request.estimate_cost()))
             .inspect_err(|_| credits.refused_command_count += commands.len() as u64)
             .map(Some)
     }

@@ -193,6 +193,37 @@ impl Bucket {
         })
     }
 
+    /// Returns the distance from `key` to the first stored key that is not less, if that is in its block.
+    pub fn find_stored_distance(&mut self, key: CommandKey) -> Option<u128> {
+        self.update_index();
+        let suffix = get_suffix(key);
+        (self.index.iter_hash(hash_block(suffix)))
+            .map(|&offset| self.get_row(offset))
+            .filter(|row| row.get_last_suffix() >= suffix)
+            .map(|row| row.suffix.saturating_sub(suffix))
+            .min()
+    }
+
+    /// Adds the keys that follow the one of the latest [`push_key`](Self::push_key), up to `last_key` in
+    /// the same block. All were applied in one tick, without outputs.
+    pub fn extend_last_row(&mut self, last_key: CommandKey, fingerprints: &[u32]) -> Usage {
+        let offset = self.last_row_offset.expect("a key was pushed");
+        let (body_length, start_offset) = (self.get_row(offset).body.len(), self.rows.len());
+        self.key_range = (self.key_range).map(|(first, last)| (first, last.max(last_key)));
+        let rows = Arc::make_mut(&mut self.rows);
+        extend_run(rows, body_length, fingerprints);
+        if self.indexed_bytes == start_offset {
+            self.indexed_bytes = rows.len();
+        }
+        let usage = Usage {
+            key_count: fingerprints.len(),
+            byte_count: rows.len() - start_offset,
+            read_byte_count: 0,
+        };
+        self.usage += usage;
+        usage
+    }
+
     /// Appends a row for `key`, or with `may_extend_run` adds it to the last one if it can.
     pub fn push_key(
         &mut self,
@@ -219,7 +250,7 @@ impl Bucket {
             .map(|last_row| last_row.body.len());
         let rows = Arc::make_mut(&mut self.rows);
         if let Some(body_length) = run_body_length {
-            extend_run(rows, body_length, row.fingerprint);
+            extend_run(rows, body_length, &[row.fingerprint]);
             if self.indexed_bytes == start_offset {
                 self.indexed_bytes = rows.len();
             }

@@ -8,6 +8,7 @@ mod bucket;
 mod expired;
 mod recent;
 mod row;
+mod run;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use bucket::{Bucket, BucketId, RowUndo, StoredOutcome, StoredResult, Usage, list
 use bytes::Bytes;
 use expired::ExpiredKeys;
 use recent::RecentKeys;
+pub(crate) use run::KeyRun;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountStore;
@@ -24,9 +26,7 @@ use crate::limits::{
     KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,
     MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
 };
-use crate::{
-    Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation, RegionState,
-};
+use crate::{CommandError, CommandKey, CommandOutcome, CommandReply, Operation, RegionState};
 
 /// The promised retention, with slack for the drift of monotonic clocks and the transit of a retry.
 const MIN_AGE_MS: u64 = MIN_KEY_RETENTION_MS + 2000;
@@ -224,8 +224,8 @@ impl KeyTable {
         }))
     }
 
-    /// Checks that the table can store the result of `command`. Large reads block only other reads.
-    pub fn check_capacity(&self, command: &Command) -> Result<(), CommandError> {
+    /// Checks that the table can store the result of `operations`. Large reads block only other reads.
+    pub fn check_capacity(&self, operations: &[Operation]) -> Result<(), CommandError> {
         let is_read = |operation: &Operation| matches!(operation, Operation::Get { .. });
         let count_other_bytes =
             |usage: Usage| usage.byte_count.saturating_sub(usage.read_byte_count);
@@ -238,7 +238,7 @@ impl KeyTable {
             MAX_KEY_TABLE_BYTES
         } else if (self.usage.read_byte_count).saturating_sub(exempt_usage.read_byte_count)
             >= MAX_READ_RESULT_BYTES
-            && command.operations.iter().any(is_read)
+            && operations.iter().any(is_read)
         {
             MAX_READ_RESULT_BYTES
         } else {

@@ -51,6 +51,15 @@ impl RecentKeys {
         displaced_id
     }
 
+    /// Like `key_count` calls of [`push_key`](Self::push_key), for at most `MIN_KEY_COUNT` keys.
+    pub fn push_keys(&mut self, bucket_id: BucketId, key_count: usize) {
+        let free_count = MIN_KEY_COUNT.saturating_sub(self.bucket_ids.len());
+        let displaced_count = key_count.saturating_sub(free_count);
+        self.bucket_ids.drain(..displaced_count);
+        self.first_sequence = self.first_sequence.wrapping_add(displaced_count as u64);
+        (self.bucket_ids).extend(std::iter::repeat_n(bucket_id, key_count));
+    }
+
     /// Reverts the [`push_key`](Self::push_key) that returned `displaced_id`.
     pub fn pop_key(&mut self, displaced_id: Option<BucketId>) {
         self.bucket_ids.pop_back();

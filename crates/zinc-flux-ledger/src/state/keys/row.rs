@@ -14,7 +14,7 @@ use crate::codec::{DecodeError, Reader, write_integer};
 const SUFFIX_BYTES: usize = 11;
 pub(super) const SUFFIX_BITS: usize = 8 * SUFFIX_BYTES;
 /// With this many keys, the length of a run still takes one byte, which can be changed in place.
-const BLOCK_LENGTH: u128 = 32;
+pub(super) const BLOCK_LENGTH: u128 = 32;
 const FINGERPRINT_BYTES: usize = size_of::<u32>();
 pub(super) const MIN_ROW_BYTES: usize = SUFFIX_BYTES + FINGERPRINT_BYTES + 2;
 /// No outcome's encoding starts with it.
@@ -125,14 +125,18 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Adds a key to the last of `rows`, whose body has `body_length` bytes.
+/// Adds keys to the last of `rows`, whose body has `body_length` bytes.
 #[inline]
-pub(super) fn extend_run(rows: &mut Vec<u8>, body_length: usize, fingerprint: u32) {
+pub(super) fn extend_run(rows: &mut Vec<u8>, body_length: usize, fingerprints: &[u32]) {
     let body_offset = rows.len() - body_length;
     if body_length == 0 {
         rows.push(RUN_PREFIX);
     }
-    rows.extend_from_slice(&fingerprint.to_le_bytes());
+    rows.extend(
+        fingerprints
+            .iter()
+            .flat_map(|fingerprint| fingerprint.to_le_bytes()),
+    );
     update_body_length(rows, body_offset);
 }
 

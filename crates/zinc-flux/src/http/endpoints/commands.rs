@@ -20,7 +20,7 @@ use zinc_flux_api::{
 };
 use zinc_flux_cluster::{RegionRequest, RegionResponse};
 use zinc_flux_ledger::{
-    Command, CommandKey, CommandOutcome, CommandReply, OperationOutput, Refusal,
+    Command, CommandBatch, CommandKey, CommandOutcome, CommandReply, OperationOutput, Refusal,
 };
 
 use super::{ApiError, ApiResult, JsonBody, Registry, Session, encode_nodes, expect_response};
@@ -264,7 +264,7 @@ pub(in crate::http) async fn execute_in_region(
     if valid_commands.is_empty() {
         return Ok(errors.into_iter().flatten().map(Err).collect());
     }
-    let request = RegionRequest::ExecuteCommands(valid_commands);
+    let request = RegionRequest::ExecuteBatch(CommandBatch::from_iter(valid_commands).into());
     expect_response!(
         RegionResponse::Commands(replies) = session.call_region(region, request).await?
     );

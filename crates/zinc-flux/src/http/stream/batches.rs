@@ -3,53 +3,55 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
-use zinc_flux_cluster::{RequestError, estimate_command_cost};
-use zinc_flux_ledger::Command;
+use zinc_flux_cluster::{RequestError, estimate_command_cost, estimate_flat_cost};
+use zinc_flux_ledger::{Command, CommandBatch, CommandKey, FlatOperation};
 
-use super::replies::ReplyAddress;
+use super::replies::{ReplyAddress, ReplyAddresses};
 use crate::NodeHandle;
 
 /// A batch is closed at this cost, because a leader executes it in one step.
-const FULL_BATCH_COST: usize = 64 << 10;
+const FULL_BATCH_COST: usize = 128 << 10;
+
+const _: () = assert!(
+    FULL_BATCH_COST / estimate_flat_cost(1, 1) < zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT
+);
 
 /// Commands of one caller for one region, each with its address.
-#[derive(Default)]
-pub(super) struct CommandBatch {
+pub(super) struct AddressedBatch {
     pub region: u32,
-    pub commands: Vec<Command>,
-    pub addresses: Vec<ReplyAddress>,
+    pub commands: CommandBatch,
+    pub addresses: ReplyAddresses,
     pub is_forwarded: bool,
 }
 
-impl CommandBatch {
+impl AddressedBatch {
+    fn new(region: u32, caller: &str) -> Self {
+        Self {
+            region,
+            commands: CommandBatch::new(caller.to_owned()),
+            addresses: ReplyAddresses::default(),
+            is_forwarded: false,
+        }
+    }
+
     /// Moves the commands at the ascending `positions` to a new batch, unless they are none or all.
     pub fn split_off_commands(&mut self, positions: &[usize]) -> Option<Self> {
         (1..self.commands.len())
             .contains(&positions.len())
             .then(|| Self {
-                commands: extract_items(&mut self.commands, positions),
-                addresses: extract_items(&mut self.addresses, positions),
+                commands: self.commands.split_off_commands(positions),
+                addresses: self.addresses.split_off_addresses(positions),
                 ..*self
             })
     }
 }
 
-fn extract_items<T>(items: &mut Vec<T>, positions: &[usize]) -> Vec<T> {
-    let (mut all_positions, mut positions) = (0.., positions.iter().copied().peekable());
-    let is_selected = |_: &mut T| {
-        all_positions
-            .next()
-            .and_then(|position| positions.next_if_eq(&position))
-            .is_some()
-    };
-    items.extract_if(.., is_selected).collect()
-}
-
 /// One caller's commands for one region.
-#[derive(Default)]
-struct Flow {
-    batch: CommandBatch,
+pub(super) struct Flow {
+    batch: AddressedBatch,
+    full_batches: Vec<AddressedBatch>,
     batch_cost: usize,
     get_count: usize,
     /// The cost of the commands in all its batches, and the cost at which its credit is checked again.
@@ -57,68 +59,91 @@ struct Flow {
     admitted_cost: usize,
     /// Once the credit is spent, it stays so until the batches are submitted.
     refusal: Option<RequestError>,
+    /// Whether the node's view is known to have the region.
+    pub is_listed: bool,
 }
 
-/// The batches of one caller.
-#[derive(Default)]
-pub(super) struct CallerBatches {
-    full_batches: Vec<CommandBatch>,
-    flows: BTreeMap<u32, Flow>,
-}
-
-impl CallerBatches {
-    /// Checks that `caller` has credit for another command to `region`.
-    pub fn check_credit(
-        &mut self,
-        node: &NodeHandle,
-        caller: &str,
-        region: u32,
-    ) -> Result<(), &RequestError> {
-        let flow = self.flows.entry(region).or_default();
-        if flow.total_cost >= flow.admitted_cost && flow.refusal.is_none() {
-            match node.get_credit(region, caller, flow.total_cost) {
-                Ok(credit) => flow.admitted_cost = flow.total_cost + credit,
-                Err(error) => flow.refusal = Some(error),
+impl Flow {
+    /// Checks that the caller has credit for another command.
+    #[inline]
+    pub fn check_credit(&mut self, node: &NodeHandle) -> Result<(), &RequestError> {
+        if self.total_cost >= self.admitted_cost && self.refusal.is_none() {
+            let caller = self.batch.commands.get_caller();
+            match node.get_credit(self.batch.region, caller, self.total_cost) {
+                Ok(credit) => self.admitted_cost = self.total_cost + credit,
+                Err(error) => self.refusal = Some(error),
             }
         }
-        flow.refusal.as_ref().map_or(Ok(()), Err)
+        self.refusal.as_ref().map_or(Ok(()), Err)
     }
 
-    pub fn push_command(&mut self, region: u32, command: Command, address: ReplyAddress) {
-        let (flow, cost) = (
-            self.flows.entry(region).or_default(),
-            estimate_command_cost(&command),
-        );
-        flow.total_cost += cost;
-        flow.batch_cost += cost;
-        flow.get_count += address.size.get_count;
-        flow.batch.region = region;
-        flow.batch.commands.push(command);
-        flow.batch.addresses.push(address);
-        if flow.batch_cost >= FULL_BATCH_COST || flow.get_count >= MAX_BATCH_GET_COUNT {
-            self.full_batches.push(std::mem::take(&mut flow.batch));
-            (flow.batch_cost, flow.get_count) = (0, 0);
+    #[inline]
+    pub fn push_operations(
+        &mut self,
+        key: CommandKey,
+        operations: &[FlatOperation],
+        address: ReplyAddress,
+    ) {
+        self.batch.commands.push_operations(key, operations);
+        self.finish_command(estimate_flat_cost(1, operations.len()), address);
+    }
+
+    pub fn push_command(&mut self, command: Command, address: ReplyAddress) {
+        let cost = estimate_command_cost(&command);
+        self.batch.commands.push_command(command);
+        self.finish_command(cost, address);
+    }
+
+    #[inline]
+    fn finish_command(&mut self, cost: usize, address: ReplyAddress) {
+        self.total_cost += cost;
+        self.batch_cost += cost;
+        self.get_count += address.get_count;
+        self.batch.addresses.push_address(address);
+        if self.batch_cost >= FULL_BATCH_COST || self.get_count >= MAX_BATCH_GET_COUNT {
+            let batch = AddressedBatch::new(self.batch.region, self.batch.commands.get_caller());
+            (self.full_batches).push(std::mem::replace(&mut self.batch, batch));
+            (self.batch_cost, self.get_count) = (0, 0);
         }
+    }
+}
+
+/// The flows of one caller, by region.
+#[derive(Default)]
+pub(super) struct CallerFlows(FxHashMap<u32, Flow>);
+
+impl CallerFlows {
+    #[inline]
+    pub fn get_flow(&mut self, region: u32, caller: &str) -> &mut Flow {
+        self.0.entry(region).or_insert_with(|| Flow {
+            batch: AddressedBatch::new(region, caller),
+            full_batches: Vec::new(),
+            batch_cost: 0,
+            get_count: 0,
+            total_cost: 0,
+            admitted_cost: 0,
+            refusal: None,
+            is_listed: false,
+        })
     }
 }
 
 /// The batches that one submission passes to the node.
 #[derive(Default)]
-pub(super) struct BatchBuilder(BTreeMap<String, CallerBatches>);
+pub(super) struct BatchBuilder(BTreeMap<String, CallerFlows>);
 
 impl BatchBuilder {
-    pub fn get_caller_batches(&mut self, caller: &str) -> &mut CallerBatches {
+    pub fn get_caller_flows(&mut self, caller: &str) -> &mut CallerFlows {
         if !self.0.contains_key(caller) {
-            self.0.insert(caller.to_owned(), CallerBatches::default());
+            self.0.insert(caller.to_owned(), CallerFlows::default());
         }
         self.0.get_mut(caller).expect("the caller was inserted")
     }
 
-    pub fn into_batches(self) -> Vec<CommandBatch> {
-        let batches = self.0.into_values().flat_map(|batches| {
-            let open_batches = batches.flows.into_values().map(|flow| flow.batch);
-            batches.full_batches.into_iter().chain(open_batches)
-        });
-        (batches.filter(|batch| !batch.commands.is_empty())).collect()
+    pub fn into_batches(self) -> Vec<AddressedBatch> {
+        (self.0.into_values().flat_map(|flows| flows.0.into_values()))
+            .flat_map(|flow| flow.full_batches.into_iter().chain([flow.batch]))
+            .filter(|batch| !batch.commands.is_empty())
+            .collect()
     }
 }

@@ -12,13 +12,14 @@ use std::time::{Duration, Instant};
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply, binary};
 use zinc_flux_cluster::RequestError;
-use zinc_flux_ledger::{Command, RegionId};
+use zinc_flux_ledger::{Command, CommandKey, RegionId};
 
 use super::StreamEncoding;
-use super::batches::BatchBuilder;
+use super::batches::{BatchBuilder, Flow};
+use super::decoder::FlatDecoder;
 use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
-use super::parser::{parse_command, parse_moves};
-use super::replies::{ReplyAddress, ReplyQueue};
+use super::parser::parse_command;
+use super::replies::{ReplyAddress, ReplyAddresses, ReplyQueue};
 use crate::http::buffer_quota::BufferReservation;
 use crate::http::endpoints::commands::{decode_command, execute_in_region};
 use crate::http::problem::{ApiError, ApiResult};
@@ -115,10 +116,16 @@ impl Input {
     }
 
     /// Appends the commands that were read to `batches`.
-    pub fn decode_input(&mut self, replies: &Arc<ReplyQueue>, batches: &mut BatchBuilder) {
+    pub fn decode_input(
+        &mut self,
+        replies: &Arc<ReplyQueue>,
+        decoder: &mut FlatDecoder,
+        batches: &mut BatchBuilder,
+    ) {
         if self.has_messages {
             let access = self.check_access();
-            self.decode_messages(access, replies, batches);
+            decoder.update_registry(self.session.get_registry().0);
+            self.decode_messages(access, replies, decoder, batches);
         }
         if self.reserve_buffer().is_err() {
             self.output.lock().close_stream();
@@ -138,7 +145,7 @@ impl Input {
         } else {
             let error = create_size_error(self.encoding);
             let mut output = self.output.lock();
-            output.push_error(vec![self.next_index], error.clone());
+            output.push_result(vec![self.next_index], Err(error.clone()));
             output.flush_bytes();
             return Err(error);
         }
@@ -156,10 +163,11 @@ impl Input {
         &mut self,
         access: ApiResult<()>,
         replies: &Arc<ReplyQueue>,
+        decoder: &mut FlatDecoder,
         batches: &mut BatchBuilder,
     ) {
         let (node, caller) = (&self.session.server.node, &self.session.caller);
-        let batches = batches.get_caller_batches(caller);
+        let flows = batches.get_caller_flows(caller);
         let mut window = self.output.lock().unanswered;
         // The indexes that get one error: all if `access` has failed, or those of a region without credit.
         let mut refusals = BTreeMap::<Option<u32>, (ApiError, Vec<u64>)>::new();
@@ -167,8 +175,6 @@ impl Input {
         let (mut rest, mut operations) = (self.bytes.as_slice(), Vec::new());
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
-        // The previous command's region, if the view has it.
-        let mut listed_region = None;
         self.has_messages = false;
         loop {
             if window.is_full() {
@@ -194,20 +200,15 @@ impl Input {
                 refusal.1.push(index);
                 continue;
             }
-            let mut has_credit = |region| {
-                let result = batches
-                    .check_credit(node, caller, region)
-                    .inspect_err(|&error| {
-                        let create_refusal = || (error.clone().into(), Vec::new());
-                        refusals
-                            .entry(Some(region))
-                            .or_insert_with(create_refusal)
-                            .1
-                            .push(index);
-                    });
+            let mut has_credit = |region, flow: &mut Flow| {
+                let result = flow.check_credit(node).inspect_err(|&error| {
+                    let create_refusal = || (error.clone().into(), Vec::new());
+                    let refusal = refusals.entry(Some(region)).or_insert_with(create_refusal);
+                    refusal.1.push(index);
+                });
                 result.is_ok()
             };
-            if region.is_some_and(|region| !has_credit(region)) {
+            if region.is_some_and(|region| !has_credit(region, flows.get_flow(region, caller))) {
                 continue;
             }
             decoded_count += 1;
@@ -215,44 +216,47 @@ impl Input {
                 command_count: 1,
                 ..Window::default()
             };
-            let message = match self.decode_message(body, &mut operations, &mut size) {
-                Ok(message) => message,
-                Err(error) => {
-                    replies.send_error(&self.output, vec![index], error);
-                    continue;
-                }
-            };
-            let awaits_directory = match message {
-                DecodedMessage::Ready(late_region, _) => {
-                    if region.is_none() && !has_credit(late_region) {
+            let flat_command =
+                (body.len() <= MAX_BODY_BYTES).then(|| decoder.decode_command(self.encoding, body));
+            let message = match flat_command.flatten() {
+                Some((region, key)) => DecodedMessage::Flat(region, key),
+                None => match self.decode_message(body, &mut operations, &mut size) {
+                    Ok(message) => message,
+                    Err(error) => {
+                        replies.send_error(&self.output, vec![index], error);
                         continue;
                     }
-                    if listed_region != Some(late_region) {
-                        listed_region = Some(late_region)
-                            .filter(|&region| self.session.view.is_listed(RegionId(region)));
-                    }
-                    listed_region.is_none()
+                },
+            };
+            let decoded_region = message.get_region();
+            let flow = flows.get_flow(decoded_region, caller);
+            let awaits_directory = matches!(message, DecodedMessage::UnknownQuantity(_)) || {
+                if region.is_none() && !has_credit(decoded_region, flow) {
+                    continue;
                 }
-                DecodedMessage::UnknownQuantity(_) => true,
+                flow.is_listed =
+                    flow.is_listed || self.session.view.is_listed(RegionId(decoded_region));
+                !flow.is_listed
             };
             let reservation = awaits_directory.then(|| self.reserve_waiting_command(body));
-            let Ok(_reservation) = reservation.transpose() else {
-                let region = message.get_region();
+            let Ok(reservation) = reservation.transpose() else {
+                let region = decoded_region;
                 let create_refusal = || (create_directory_refusal(region), Vec::new());
                 let refusal = refusals.entry(Some(region)).or_insert_with(create_refusal);
                 refusal.1.push(index);
                 continue;
             };
             let address = ReplyAddress {
-                output: self.output.clone(),
+                output: &self.output,
                 index,
-                size,
-                _reservation,
+                get_count: size.get_count,
+                reservation,
             };
             match message {
-                DecodedMessage::Ready(region, command) => {
-                    batches.push_command(region, command, address)
+                DecodedMessage::Flat(_, key) => {
+                    flow.push_operations(key, &decoder.operations, address)
                 }
+                DecodedMessage::General(_, command) => flow.push_command(command, address),
                 DecodedMessage::UnknownQuantity(command) => {
                     deferred_commands.push((command, address))
                 }
@@ -295,12 +299,7 @@ impl Input {
         let command = match self.encoding {
             StreamEncoding::Binary => binary::decode_command(body, std::mem::take(operations))
                 .map_err(ApiError::from_invalid)?,
-            StreamEncoding::JsonLines => {
-                match parse_moves(session.get_registry(), &session.caller, body) {
-                    Some((region, command)) => return Ok(DecodedMessage::Ready(region, command)),
-                    None => parse_command(body)?,
-                }
-            }
+            StreamEncoding::JsonLines => parse_command(body)?,
         };
         size.get_count = command.count_gets();
         match decode_command(session, &command) {
@@ -309,7 +308,7 @@ impl Input {
             }
             result => {
                 *operations = command.operations;
-                Ok(DecodedMessage::Ready(command.region, result?))
+                Ok(DecodedMessage::General(command.region, result?))
             }
         }
     }
@@ -322,23 +321,30 @@ impl Input {
         replies: Arc<ReplyQueue>,
     ) {
         let session = self.session.clone();
+        let mut addresses = ReplyAddresses::default();
+        addresses.push_address(address);
         replies.runtime.clone().spawn(async move {
             let results = execute_in_region(session, command.region, &[&command]).await;
-            replies.send_results(&[address], None, results.map(Vec::into_iter));
+            replies.send_common_result(
+                &addresses,
+                results.and_then(|mut results| results.remove(0)),
+            );
             replies.flush_streams();
         });
     }
 }
 
 enum DecodedMessage {
-    Ready(u32, Command),
+    /// Its operations are in the decoder.
+    Flat(u32, CommandKey),
+    General(u32, Command),
     UnknownQuantity(api::Command),
 }
 
 impl DecodedMessage {
     fn get_region(&self) -> u32 {
         match self {
-            Self::Ready(region, _) => *region,
+            Self::Flat(region, _) | Self::General(region, _) => *region,
             Self::UnknownQuantity(command) => command.region,
         }
     }

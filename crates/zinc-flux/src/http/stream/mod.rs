@@ -6,6 +6,7 @@
 //! `journal/command-stream.md`.
 
 mod batches;
+mod decoder;
 mod encoding;
 mod input;
 mod output;

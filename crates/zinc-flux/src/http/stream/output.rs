@@ -14,10 +14,10 @@ use zinc_flux_api::{CommandResult, StreamReply};
 
 use super::{ClientSocket, StreamEncoding};
 use crate::http::buffer_quota::{BufferReservation, TokenShare};
-use crate::http::problem::{ApiError, ApiResult};
+use crate::http::problem::ApiResult;
 
 const MAX_UNANSWERED: Window = Window {
-    command_count: 1 << 16,
+    command_count: 1 << 18,
     get_count: MAX_BATCH_GET_COUNT,
 };
 /// A larger buffer counts against its token's share of the node's memory, and is freed once it is empty.
@@ -36,7 +36,7 @@ impl Window {
         self.get_count += other.get_count;
     }
 
-    fn subtract_window(&mut self, other: Self) {
+    pub fn subtract_window(&mut self, other: Self) {
         self.command_count -= other.command_count;
         self.get_count -= other.get_count;
     }
@@ -127,47 +127,20 @@ impl Output {
         }
     }
 
-    /// Appends the results of the commands that occupy `window`. Equal successors share a message.
-    pub fn push_results(
-        &mut self,
-        window: Window,
-        results: impl Iterator<Item = (u64, ApiResult<CommandResult>)>,
-    ) {
-        self.unanswered.subtract_window(window);
-        let mut reply = StreamReply::default();
-        for (index, result) in results {
-            let fields = match result {
-                Ok(result) => (Some(result), None),
-                Err(error) => {
-                    self.has_unavailable_result |=
-                        error.0.status == StatusCode::SERVICE_UNAVAILABLE;
-                    (None, Some(error.0))
-                }
-            };
-            if (&fields.0, &fields.1) != (&reply.applied, &reply.problem) {
-                self.push_pending_results(&mut reply);
-                (reply.applied, reply.problem) = fields;
-            }
-            reply.indexes.push(index);
-        }
-        self.push_pending_results(&mut reply);
-    }
-
-    /// Appends one error for commands that occupy no window.
-    pub fn push_error(&mut self, indexes: Vec<u64>, error: ApiError) {
-        self.has_unavailable_result |= error.0.status == StatusCode::SERVICE_UNAVAILABLE;
-        self.push_reply(&StreamReply {
+    /// Appends the common `result` of the commands with `indexes`.
+    pub fn push_result(&mut self, indexes: Vec<u64>, result: ApiResult<CommandResult>) {
+        let mut reply = StreamReply {
             indexes,
-            problem: Some(error.0),
             ..StreamReply::default()
-        });
-    }
-
-    fn push_pending_results(&mut self, reply: &mut StreamReply) {
-        if !reply.indexes.is_empty() {
-            self.push_reply(reply);
-            reply.indexes.clear();
+        };
+        match result {
+            Ok(result) => reply.applied = Some(result),
+            Err(error) => {
+                self.has_unavailable_result |= error.0.status == StatusCode::SERVICE_UNAVAILABLE;
+                reply.problem = Some(error.0);
+            }
         }
+        self.push_reply(&reply);
     }
 
     /// Writes what the socket accepts. It closes the stream if the rest exceeds its token's share.

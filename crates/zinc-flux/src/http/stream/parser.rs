@@ -5,23 +5,23 @@
 
 use serde::Deserialize;
 use zinc_flux_api::{self as api, AccountKey, Amount};
-use zinc_flux_ledger::{AccountId, Command, Operation};
+use zinc_flux_ledger::limits::MAX_OPERATION_COUNT;
+use zinc_flux_ledger::{AccountId, CommandKey, FlatOperation, QuantityId};
 
 use crate::http::operations::decode_location;
 use crate::http::problem::{ApiError, ApiResult};
-use crate::http::registry::Registry;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct FlatCommand<'a> {
+struct CommandFields<'a> {
     region: u32,
     key: &'a str,
-    operations: Vec<FlatOperation<'a>>,
+    operations: Vec<OperationFields<'a>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct FlatOperation<'a> {
+struct OperationFields<'a> {
     r#type: &'a str,
     #[serde(default, deserialize_with = "deserialize_some")]
     account: Option<AccountKey>,
@@ -42,15 +42,15 @@ fn deserialize_some<'de, T: Deserialize<'de>, D: serde::Deserializer<'de>>(
     T::deserialize(deserializer).map(Some)
 }
 
-/// Returns the region and the command of a valid `line` that has only `move` and `require_account`.
+/// Like [`decode_flat_command`](api::binary::decode_flat_command), for a `line` of JSON.
 pub(super) fn parse_moves(
-    registry: Registry<'_>,
-    caller: &str,
     line: &[u8],
-) -> Option<(u32, Command)> {
-    let flat: FlatCommand = serde_json::from_str(str::from_utf8(line).ok()?).ok()?;
-    let mut operations = Vec::with_capacity(flat.operations.len());
-    for fields in flat.operations {
+    find_quantity: impl Fn(&[u8]) -> Option<QuantityId>,
+    operations: &mut Vec<FlatOperation>,
+) -> Option<(u32, CommandKey)> {
+    let command: CommandFields = serde_json::from_str(str::from_utf8(line).ok()?).ok()?;
+    operations.clear();
+    for fields in command.operations {
         operations.push(
             match (
                 fields.r#type,
@@ -61,15 +61,15 @@ pub(super) fn parse_moves(
                 fields.amount,
             ) {
                 ("move", None, Some(from), Some(to), Some(quantity), Some(amount)) => {
-                    Operation::Move {
+                    FlatOperation::Move {
                         from: decode_location(from),
                         to: decode_location(to),
-                        quantity: registry.get_id(quantity).ok()?,
+                        quantity: find_quantity(quantity.as_bytes())?,
                         amount: amount.0,
                     }
                 }
                 ("require_account", Some(account), None, None, None, None) => {
-                    Operation::RequireAccount {
+                    FlatOperation::RequireAccount {
                         account: AccountId(account.0),
                     }
                 }
@@ -77,12 +77,8 @@ pub(super) fn parse_moves(
             },
         );
     }
-    let command = Command {
-        key: flat.key.parse().ok()?,
-        caller: caller.to_owned(),
-        operations,
-    };
-    command.validate().is_ok().then_some((flat.region, command))
+    let is_valid = (1..=MAX_OPERATION_COUNT).contains(&operations.len());
+    is_valid.then_some((command.region, command.key.parse().ok()?))
 }
 
 /// Returns the region of a command in JSON, if that is its first field.
@@ -104,10 +100,11 @@ pub(super) fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
-    use zinc_flux_ledger::{CommandKey, QuantityDefinition};
+    use zinc_flux_ledger::QuantityDefinition;
 
     use super::*;
     use crate::http::operations::decode_operation;
+    use crate::http::registry::Registry;
 
     #[test]
     fn only_a_leading_region_is_read_without_parsing() {
@@ -162,8 +159,17 @@ mod tests {
                             vec![decode_operation(registry, &command.operations[0])?],
                         ))
                     });
-                    let actual = parse_moves(registry, "test", line.as_bytes())
-                        .map(|(region, command)| (region, command.key, command.operations));
+                    let find_quantity = |name: &[u8]| (name == b"ore").then_some(QuantityId(0));
+                    let mut operations = Vec::new();
+                    let actual = parse_moves(line.as_bytes(), find_quantity, &mut operations).map(
+                        |(region, key)| {
+                            (
+                                region,
+                                key,
+                                operations.into_iter().map(Into::into).collect(),
+                            )
+                        },
+                    );
                     assert_eq!(actual, expected.ok(), "{line}");
                 }
             }

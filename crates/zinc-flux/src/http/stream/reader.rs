@@ -11,9 +11,10 @@ use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{
     GroupId, NodeCore, RegionRequest, RegionResponse, Request, RequestResult, Response,
 };
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{CommandError, CommandReply, RegionId};
 
-use super::batches::{BatchBuilder, CommandBatch};
+use super::batches::{AddressedBatch, BatchBuilder};
+use super::decoder::FlatDecoder;
 use super::input::Input;
 use super::read_queue::{ROUND_BYTES, ReadQueue};
 use super::replies::ReplyQueue;
@@ -50,6 +51,7 @@ pub(super) struct Reader {
     /// Whether the previous check found the node isolated, and has left the streams open.
     was_isolated: bool,
     buffer: Vec<u8>,
+    decoder: FlatDecoder,
     replies: Arc<ReplyQueue>,
 }
 
@@ -70,6 +72,7 @@ impl Reader {
             isolation_check_time: Instant::now(),
             was_isolated: false,
             buffer: Vec::new(),
+            decoder: FlatDecoder::default(),
             replies,
         }
     }
@@ -127,7 +130,7 @@ impl Reader {
                 .get_mut(&token)
                 .expect("a visited stream exists");
             if is_read {
-                input.decode_input(&self.replies, batches);
+                input.decode_input(&self.replies, &mut self.decoder, batches);
             }
             input.is_queued = input.has_pending_input();
             if input.is_finished() {
@@ -217,7 +220,7 @@ impl Reader {
         });
     }
 
-    fn submit_batches(&mut self, batches: Vec<CommandBatch>, flush_mode: FlushMode) {
+    fn submit_batches(&mut self, batches: Vec<AddressedBatch>, flush_mode: FlushMode) {
         self.command_count += batches
             .iter()
             .map(|batch| batch.commands.len())
@@ -244,7 +247,7 @@ impl Reader {
 fn create_requests(
     replies: &Arc<ReplyQueue>,
     core: &NodeCore,
-    mut batches: Vec<CommandBatch>,
+    mut batches: Vec<AddressedBatch>,
 ) -> Vec<(Request, ResponseCallback)> {
     let mut slow_batches = Vec::new();
     for batch in &mut batches {
@@ -258,13 +261,20 @@ fn create_requests(
         .collect()
 }
 
+fn take_command_results(
+    result: RequestResult,
+) -> ApiResult<Vec<Result<CommandReply, CommandError>>> {
+    expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
+    Ok(results)
+}
+
 fn create_request(
     replies: Arc<ReplyQueue>,
-    batch: CommandBatch,
+    batch: AddressedBatch,
     view: Arc<ClusterView>,
 ) -> (Request, ResponseCallback) {
     let addresses = batch.addresses;
-    let request = RegionRequest::ExecuteCommands(batch.commands);
+    let request = RegionRequest::ExecuteBatch(batch.commands.into());
     let callback = move |result: RequestResult| {
         let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
             leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| LeaderHint {
@@ -273,12 +283,21 @@ fn create_request(
             }),
             ..StreamReply::default()
         });
-        let encode_results = || -> ApiResult<_> {
-            expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
-            Ok((results.into_iter())
-                .map(|result| encode_reply(Registry(view.get_quantities()), result?)))
+        let results = match take_command_results(result) {
+            Ok(results) => results,
+            Err(error) => return replies.send_common_result(&addresses, Err(error)),
         };
-        replies.send_results(&addresses, hint.as_ref(), encode_results());
+        let repeats_result = |position: usize| match results.get(position - 1..=position) {
+            Some([Ok(previous), Ok(reply)]) => {
+                previous.tick == reply.tick && previous.outcome == reply.outcome
+            }
+            Some([previous_result, result]) => previous_result == result,
+            _ => false,
+        };
+        replies.send_results(&addresses, hint.as_ref(), repeats_result, |position| {
+            expect_response!(Some(result) = results.get(position));
+            encode_reply(Registry(view.get_quantities()), result.clone()?)
+        });
     };
     (
         Request::Region(RegionId(batch.region), request),

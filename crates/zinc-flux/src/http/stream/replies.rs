@@ -14,13 +14,58 @@ use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::ServerState;
 
 /// Where the result of one command goes.
-pub(super) struct ReplyAddress {
-    pub output: SharedOutput,
+pub(super) struct ReplyAddress<'a> {
+    pub output: &'a SharedOutput,
     /// The command's number on its stream.
     pub index: u64,
-    pub size: Window,
+    pub get_count: usize,
     /// The memory of a command that waits for the directory.
-    pub _reservation: Option<Box<BufferReservation>>,
+    pub reservation: Option<Box<BufferReservation>>,
+}
+
+#[derive(Clone, Copy)]
+struct StoredAddress {
+    index: u64,
+    output_index: u32,
+    get_count: u32,
+}
+
+/// The addresses of the commands of one batch.
+#[derive(Default)]
+pub(super) struct ReplyAddresses {
+    outputs: Vec<SharedOutput>,
+    addresses: Vec<StoredAddress>,
+    reservations: Vec<BufferReservation>,
+}
+
+impl ReplyAddresses {
+    #[inline]
+    pub fn push_address(&mut self, address: ReplyAddress) {
+        if !(self.outputs.last()).is_some_and(|output| output.is_same(address.output)) {
+            self.outputs.push(address.output.clone());
+        }
+        self.addresses.push(StoredAddress {
+            index: address.index,
+            output_index: self.outputs.len() as u32 - 1,
+            get_count: address.get_count as u32,
+        });
+        if let Some(reservation) = address.reservation {
+            self.reservations.push(*reservation);
+        }
+    }
+
+    /// Moves the addresses at the ascending `positions` to a new list.
+    pub fn split_off_addresses(&mut self, positions: &[usize]) -> Self {
+        let (mut all_positions, mut positions) = (0.., positions.iter().copied().peekable());
+        let is_selected = |_: &mut StoredAddress| {
+            (all_positions.next()).is_some_and(|position| positions.next_if_eq(&position).is_some())
+        };
+        Self {
+            outputs: self.outputs.clone(),
+            addresses: self.addresses.extract_if(.., is_selected).collect(),
+            reservations: Vec::new(),
+        }
+    }
 }
 
 pub(super) struct ReplyQueue {
@@ -60,32 +105,56 @@ impl ReplyQueue {
     /// Answers the commands with `indexes`, which were not submitted.
     pub fn send_error(&self, stream: &SharedOutput, indexes: Vec<u64>, error: ApiError) {
         (self.server.metrics).record_command_errors(&error, indexes.len());
-        self.send_replies(stream, |output| output.push_error(indexes, error));
+        self.send_replies(stream, |output| output.push_result(indexes, Err(error)));
     }
 
-    /// Sends one result per address, or one error to all of them. Each stream first gets `hint`.
+    /// Sends `encode_result` of each position to its address, after `hint`. `repeats_result` returns
+    /// whether a position has the result of the previous one, which is then not encoded again.
     pub fn send_results(
         &self,
-        addresses: &[ReplyAddress],
+        addresses: &ReplyAddresses,
         hint: Option<&StreamReply>,
-        mut results: ApiResult<impl Iterator<Item = ApiResult<CommandResult>>>,
+        repeats_result: impl Fn(usize) -> bool,
+        mut encode_result: impl FnMut(usize) -> ApiResult<CommandResult>,
     ) {
-        let mut results = std::iter::from_fn(|| match &mut results {
-            Ok(results) => results.next(),
-            Err(error) => Some(Err(error.clone())),
-        })
-        .map(|result| {
-            result.inspect_err(|error| self.server.metrics.record_command_errors(error, 1))
-        });
-        for addresses in addresses.chunk_by(|left, right| left.output.is_same(&right.output)) {
-            let mut window = Window::default();
-            (addresses.iter()).for_each(|address| window.add_window(address.size));
-            let indexes = addresses.iter().map(|address| address.index);
-            self.send_replies(&addresses[0].output, |output| {
-                hint.inspect(|hint| output.push_reply(hint));
-                output.push_results(window, indexes.zip(&mut results));
-            });
+        let mut positions = 0..;
+        for part in
+            (addresses.addresses).chunk_by(|left, right| left.output_index == right.output_index)
+        {
+            self.send_replies(
+                &addresses.outputs[part[0].output_index as usize],
+                |output| {
+                    hint.inspect(|hint| output.push_reply(hint));
+                    output.unanswered.subtract_window(Window {
+                        command_count: part.len(),
+                        get_count: part.iter().map(|address| address.get_count as usize).sum(),
+                    });
+                    let mut pending: Option<(ApiResult<CommandResult>, Vec<u64>)> = None;
+                    let mut push_pending = |(result, indexes): (ApiResult<_>, Vec<_>)| {
+                        if let Err(error) = &result {
+                            (self.server.metrics).record_command_errors(error, indexes.len());
+                        }
+                        output.push_result(indexes, result);
+                    };
+                    for (address, position) in part.iter().zip(&mut positions) {
+                        match &mut pending {
+                            Some((_, indexes)) if repeats_result(position) => {
+                                indexes.push(address.index)
+                            }
+                            _ => (pending.replace((encode_result(position), vec![address.index])))
+                                .into_iter()
+                                .for_each(&mut push_pending),
+                        }
+                    }
+                    pending.into_iter().for_each(push_pending);
+                },
+            );
         }
+    }
+
+    /// Sends one `result` to every address.
+    pub fn send_common_result(&self, addresses: &ReplyAddresses, result: ApiResult<CommandResult>) {
+        self.send_results(addresses, None, |_| true, |_| result.clone());
     }
 
     pub fn flush_streams(&self) {

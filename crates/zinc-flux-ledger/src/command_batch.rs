@@ -1,0 +1,277 @@
+//! The commands of one request, in the form in which they travel from a socket to a record.
+//!
+//! Invariant: a batch yields exactly the commands that were pushed, in order. A flat command is never
+//! an object of its own, so the batch's allocations do not grow with their number.
+
+mod flat;
+
+use std::borrow::Cow;
+
+pub use flat::FlatOperation;
+pub(crate) use flat::{FlatCommand, Item, ItemReader, measure_varint, write_item, write_varint};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::codec::{DecodeError, check_field};
+use crate::limits::{MAX_NAME_BYTES, MAX_OPERATION_COUNT};
+use crate::{AccountId, AccountTable, Command, CommandKey};
+
+/// Commands for one region. Those of the batch's caller that have only `Move` and `RequireAccount`
+/// are *flat*: the batch holds their encoding. It holds all others as *general* commands.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CommandBatch {
+    caller: String,
+    /// One [`Item`] per command.
+    items: Vec<u8>,
+    general_commands: Vec<Command>,
+    command_count: usize,
+    /// The key of the last flat command.
+    last_key: CommandKey,
+    /// The accounts that flat commands name, each with the index of its command.
+    flat_accounts: Vec<(usize, AccountId)>,
+    flat_operation_count: usize,
+    /// It exceeds the ID of every quantity that a flat command names.
+    flat_quantity_count: usize,
+}
+
+/// One command of a [`CommandBatch`].
+#[derive(Clone, Copy)]
+pub(crate) enum BatchedCommand<'a> {
+    Flat(FlatCommand<'a>),
+    General(&'a Command),
+}
+
+impl<'a> BatchedCommand<'a> {
+    pub fn get_key(self) -> CommandKey {
+        match self {
+            Self::Flat(command) => command.key,
+            Self::General(command) => command.key,
+        }
+    }
+
+    /// `caller` is that of the batch.
+    pub fn to_command(self, caller: &str) -> Cow<'a, Command> {
+        match self {
+            Self::Flat(command) => Cow::Owned(command.to_command(caller)),
+            Self::General(command) => Cow::Borrowed(command),
+        }
+    }
+}
+
+impl CommandBatch {
+    /// Creates an empty batch, whose flat commands belong to `caller`.
+    pub const fn new(caller: String) -> Self {
+        Self {
+            caller,
+            items: Vec::new(),
+            general_commands: Vec::new(),
+            command_count: 0,
+            last_key: CommandKey(0),
+            flat_accounts: Vec::new(),
+            flat_operation_count: 0,
+            flat_quantity_count: 0,
+        }
+    }
+
+    /// Returns the caller against whom the batch counts.
+    pub fn get_caller(&self) -> &str {
+        &self.caller
+    }
+
+    /// Returns the number of commands.
+    pub fn len(&self) -> usize {
+        self.command_count
+    }
+
+    /// Returns whether there is no command.
+    pub fn is_empty(&self) -> bool {
+        self.command_count == 0
+    }
+
+    /// Returns the number of flat commands, and that of their operations.
+    pub fn count_flat_commands(&self) -> (usize, usize) {
+        let command_count = self.command_count - self.general_commands.len();
+        (command_count, self.flat_operation_count)
+    }
+
+    /// Returns the commands that are not flat.
+    pub fn get_general_commands(&self) -> &[Command] {
+        &self.general_commands
+    }
+
+    /// Appends a command of the batch's caller.
+    #[inline]
+    pub fn push_operations(&mut self, key: CommandKey, operations: &[FlatOperation]) {
+        if !self.accepts_flat_command(operations.len()) {
+            return self.push_general_command(Command {
+                key,
+                caller: self.caller.clone(),
+                operations: operations.iter().copied().map(Into::into).collect(),
+            });
+        }
+        flat::write_operations(self.last_key, key, operations, &mut self.items);
+        self.count_flat_command(key, operations.iter().copied());
+    }
+
+    /// Appends `command`, which may be invalid or have another caller.
+    pub fn push_command(&mut self, command: Command) {
+        let operations = command.operations.iter().map(FlatOperation::from_operation);
+        match operations.collect::<Option<smallvec::SmallVec<[_; 4]>>>() {
+            Some(operations) if command.caller == self.caller => {
+                self.push_operations(command.key, &operations)
+            }
+            _ => self.push_general_command(command),
+        }
+    }
+
+    fn accepts_flat_command(&self, operation_count: usize) -> bool {
+        (1..=MAX_OPERATION_COUNT).contains(&operation_count) && self.caller.len() <= MAX_NAME_BYTES
+    }
+
+    fn push_general_command(&mut self, command: Command) {
+        write_item(None, Item::General, &mut self.items);
+        self.general_commands.push(command);
+        self.command_count += 1;
+    }
+
+    #[inline]
+    fn count_flat_command(
+        &mut self,
+        key: CommandKey,
+        operations: impl Iterator<Item = FlatOperation>,
+    ) {
+        for operation in operations {
+            for account in operation.list_accounts().into_iter().flatten() {
+                self.flat_accounts.push((self.command_count, account));
+            }
+            if let FlatOperation::Move { quantity, .. } = operation {
+                self.flat_quantity_count =
+                    (self.flat_quantity_count).max(usize::from(quantity.0) + 1);
+            }
+            self.flat_operation_count += 1;
+        }
+        self.last_key = key;
+        self.command_count += 1;
+    }
+
+    /// Iterates over the commands. It allocates each flat one.
+    pub fn list_commands(&self) -> impl Iterator<Item = Cow<'_, Command>> {
+        (self.list_items()).map(|command| command.to_command(&self.caller))
+    }
+
+    #[inline]
+    pub(crate) fn list_items(&self) -> impl Iterator<Item = BatchedCommand<'_>> + Clone {
+        let mut general_commands = self.general_commands.iter();
+        ItemReader::new(&self.items).map(move |item| match item {
+            Item::Flat(command) => BatchedCommand::Flat(command),
+            Item::General => {
+                BatchedCommand::General(general_commands.next().expect("each has an item"))
+            }
+        })
+    }
+
+    /// Iterates over the index and the contents of each general command, and of each flat one with
+    /// an account that `table` lacks. It starts loading the other accounts into the cache.
+    pub(crate) fn select_commands<'a>(
+        &'a self,
+        table: &AccountTable,
+    ) -> impl Iterator<Item = (usize, Cow<'a, Command>)> + use<'a> {
+        let accounts =
+            (self.flat_accounts.iter()).filter(|(_, account)| !table.prefetch_account(*account));
+        let mut indexes = Vec::from_iter(accounts.map(|&(index, _)| index));
+        indexes.dedup();
+        let selected_count = indexes.len() + self.general_commands.len();
+        let mut indexes = indexes.into_iter().peekable();
+        (self.list_items().enumerate())
+            .filter(move |(index, command)| {
+                indexes.next_if_eq(index).is_some() || matches!(command, BatchedCommand::General(_))
+            })
+            .take(selected_count)
+            .map(|(index, command)| (index, command.to_command(&self.caller)))
+    }
+
+    pub(crate) fn get_flat_quantity_count(&self) -> usize {
+        self.flat_quantity_count
+    }
+
+    /// Moves the commands at the ascending `indexes` to a new batch.
+    pub fn split_off_commands(&mut self, indexes: &[usize]) -> Self {
+        let mut batches = [(); 2].map(|()| Self::new(self.caller.clone()));
+        let mut general_commands = std::mem::take(&mut self.general_commands).into_iter();
+        let mut indexes = indexes.iter().copied().peekable();
+        for (index, item) in ItemReader::new(&self.items).enumerate() {
+            let batch = &mut batches[usize::from(indexes.next_if_eq(&index).is_some())];
+            match item {
+                Item::Flat(command) => {
+                    write_item(Some(batch.last_key), item, &mut batch.items);
+                    batch.count_flat_command(command.key, command.list_operations());
+                }
+                Item::General => {
+                    batch.push_general_command(general_commands.next().expect("each has an item"))
+                }
+            }
+        }
+        let selected_batch;
+        [*self, selected_batch] = batches;
+        selected_batch
+    }
+
+    fn decode_parts(
+        (caller, items, general_commands): (&str, &[u8], Vec<Command>),
+    ) -> Result<Self, DecodeError> {
+        let mut batch = Self {
+            items: items.to_vec(),
+            general_commands,
+            ..Self::new(caller.to_owned())
+        };
+        let (mut reader, mut general_count) = (ItemReader::new(items), 0);
+        for item in &mut reader {
+            let Item::Flat(command) = item else {
+                general_count += 1;
+                batch.command_count += 1;
+                continue;
+            };
+            let (mut operations, previous_count) =
+                (command.list_operations(), batch.flat_operation_count);
+            batch.count_flat_command(command.key, &mut operations);
+            operations.check_end()?;
+            let count = batch.flat_operation_count - previous_count;
+            check_field(batch.accepts_flat_command(count), "operation count", count)?;
+        }
+        reader.check_end()?;
+        let is_valid = general_count == batch.general_commands.len();
+        check_field(is_valid, "general command count", general_count)?;
+        Ok(batch)
+    }
+}
+
+/// The batch counts against the caller of the first command.
+impl FromIterator<Command> for CommandBatch {
+    fn from_iter<Commands: IntoIterator<Item = Command>>(commands: Commands) -> Self {
+        let mut commands = commands.into_iter().peekable();
+        let caller = commands.peek().map(|command| command.caller.clone());
+        let mut batch = Self::new(caller.unwrap_or_default());
+        commands.for_each(|command| batch.push_command(command));
+        batch
+    }
+}
+
+struct RawBytes<'a>(&'a [u8]);
+
+impl Serialize for RawBytes<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl Serialize for CommandBatch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.caller, RawBytes(&self.items), &self.general_commands).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for CommandBatch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode_parts(Deserialize::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}
