@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
-use crate::admission::{AdmissionConfig, SharedCredits, Ticket};
+use crate::admission::{AdmissionConfig, REQUEST_COST, SharedCredits, Ticket};
 use crate::message::{
     AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId, get_group_id,
 };
@@ -23,6 +23,8 @@ pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
 /// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALLED_COST: usize = 32 << 10;
+/// What each command counts against that limit, at least.
+const MIN_STALLED_COMMAND_COST: usize = 768;
 /// A write waits for a full pipeline and then for its own record, each for up to two syncs. This
 /// node's syncs stand for those of the replicas, and lengthen the timeouts of requests to a leader.
 const MAX_COMMIT_SYNC_COUNT: u32 = 4;
@@ -75,6 +77,14 @@ struct PendingRequest {
 }
 
 impl PendingRequest {
+    fn estimate_stalled_cost(&self) -> Option<usize> {
+        let AnyRequest::Region(_, request) = &self.request else {
+            return None;
+        };
+        let min_cost = REQUEST_COST + request.get_commands().len() * MIN_STALLED_COMMAND_COST;
+        Some(self.ticket.as_ref()?.cost.max(min_cost))
+    }
+
     fn get_group(&self) -> Option<GroupId> {
         match self.destination {
             Destination::Leader(group) => Some(group),
@@ -169,7 +179,7 @@ impl OutboundRequests {
         commit_allowance: Duration,
     ) -> bool {
         let mut batches = (self.list_pending_ids(group).map(|id| &self.pending[&id]))
-            .filter_map(|pending| Some((pending.start_time, pending.ticket.as_ref()?.cost)))
+            .filter_map(|pending| Some((pending.start_time, pending.estimate_stalled_cost()?)))
             .peekable();
         let is_old = |&time: &Duration| now >= time + STALL_TIMEOUT + commit_allowance;
         let mut total_cost = 0;
