@@ -1,8 +1,8 @@
 //! Connects the sans-IO node to sockets, the disk, the clock and the host.
 //!
-//! Invariant: the thread that has an input runs the node and writes the sockets itself, under one
-//! lock, because waking another thread costs more than most inputs do. Disk writes, physics, large
-//! regions' jobs and callbacks run outside the lock. Either of two I/O threads writes the log while the
+//! Invariant: the thread that has an input runs the node and writes the sockets itself, because waking
+//! another thread costs more than most inputs do. Only the core runs under the node's lock: sockets, TLS,
+//! disk writes, physics, jobs and callbacks do not. Either of two I/O threads writes the log while the
 //! other serves the network, so a stalled disk never silences the node. Between writes only one runs.
 
 use std::cell::RefCell;
@@ -14,7 +14,6 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_cluster::control::salvage::Freeze;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView};
 use zinc_flux_cluster::{
     FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult,
@@ -24,8 +23,9 @@ use zinc_flux_storage::{WalWriter, WriteBatch};
 use crate::Clock;
 use crate::event_queue::EventQueue;
 use crate::job_queues::{JobQueues, JobWorker};
+use crate::network::Network;
 use crate::node_lock::{NodeGuard, NodeLock};
-use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
+use crate::poller::Poller;
 use crate::submission_queue::SubmissionQueue;
 use crate::transport::{Transport, TransportEvent};
 
@@ -44,8 +44,6 @@ const MAX_CHAIN_LENGTH: usize = 1024;
 
 /// An older `Publication` may have missed a timeout.
 const MAX_PUBLICATION_AGE: Duration = Duration::from_millis(5);
-
-const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
 type StateGuard<'a> = NodeGuard<'a, DriverState>;
@@ -138,7 +136,7 @@ pub(crate) struct Driver {
     pub request_source: OnceLock<Weak<dyn RequestSource>>,
     pub submissions: SubmissionQueue,
     publication: Mutex<Option<Publication>>,
-    poller: Poller,
+    pub network: Network,
     /// The I/O threads acquire it in order. It notifies of a stop, a lifecycle event, or any event while
     /// `event_waiter_count` is positive.
     state: NodeLock<DriverState>,
@@ -146,8 +144,8 @@ pub(crate) struct Driver {
 
 pub(crate) struct DriverState {
     pub core: NodeCore,
-    /// `None` without peers, and after the node has stopped.
-    pub transport: Option<Transport>,
+    /// Empty between runs of the core. It keeps its capacity.
+    input_buffer: VecDeque<TransportEvent>,
     pub callbacks: FxHashMap<RequestId, ResponseCallback>,
     pub events: EventQueue,
     pub event_waiter_count: usize,
@@ -158,7 +156,6 @@ pub(crate) struct DriverState {
     pending_batch: Option<WriteBatch>,
     /// `None` after the node has stopped, which ends the job threads.
     job_queues: Option<JobQueues>,
-    timer_deadline: Duration,
     disk_metrics: IoMetrics,
 }
 
@@ -173,7 +170,7 @@ impl Driver {
     ) -> Self {
         let state = DriverState {
             core,
-            transport,
+            input_buffer: VecDeque::new(),
             callbacks: FxHashMap::default(),
             events: EventQueue::default(),
             event_waiter_count: 0,
@@ -181,15 +178,14 @@ impl Driver {
             writer: Some(writer),
             pending_batch: None,
             job_queues: Some(job_queues),
-            timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
         };
         Self {
+            network: Network::new(clock.clone(), poller, transport),
             clock,
             request_source: OnceLock::new(),
             submissions: SubmissionQueue::default(),
             publication: Mutex::default(),
-            poller,
             state: NodeLock::new(state),
         }
     }
@@ -240,6 +236,18 @@ impl Driver {
         }
     }
 
+    pub fn get_metrics(&self) -> IoMetrics {
+        let network_metrics = self.network.get_metrics();
+        let state = self.lock_state();
+        IoMetrics {
+            disk_byte_count: state.disk_metrics.disk_byte_count,
+            sync_count: state.disk_metrics.sync_count,
+            sync_duration: state.disk_metrics.sync_duration,
+            dropped_event_count: state.events.dropped_event_count,
+            ..network_metrics
+        }
+    }
+
     pub fn lock_state(&self) -> StateGuard<'_> {
         self.stop_if_poisoned(self.state.lock())
     }
@@ -274,14 +282,15 @@ impl Driver {
         if let Err(error) = &result {
             tracing::error!(%error, "the node stopped");
         }
-        (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
+        (state.exit_result, state.writer) = (Some(result), None);
+        self.network.close_sockets();
         state.job_queues = None;
         self.state.notify_waiters();
         self.wake_io_thread();
     }
 
     pub fn wake_io_thread(&self) {
-        if let Err(error) = self.poller.wake() {
+        if let Err(error) = self.network.poller.wake() {
             tracing::error!(%error, "cannot wake an I/O thread");
         }
     }
@@ -305,12 +314,14 @@ impl Driver {
             return;
         }
         let had_batch = state.pending_batch.is_some();
-        let mut result = self.process_inputs(&mut state, now);
+        let mut result = (self.network.read_sockets(&mut Vec::new()))
+            .and_then(|()| self.process_inputs(&mut state, now));
         let requires_wake = !had_batch && state.pending_batch.is_some();
         let responses = state.take_responses();
         drop(state);
+        result = result.and_then(|()| self.network.write_sockets());
         if requires_wake {
-            result = result.and(self.poller.wake());
+            result = result.and(self.network.poller.wake());
         }
         if let Err(error) = result {
             self.stop_node(&mut self.lock_state(), Err(error.into()));
@@ -322,28 +333,27 @@ impl Driver {
     pub fn delegate_host_input(&self, state: StateGuard<'_>) {
         let has_waiter = self.state.has_ordered_waiter();
         drop(state);
-        if !has_waiter && let Err(error) = self.poller.wake() {
+        if !has_waiter && let Err(error) = self.network.poller.wake() {
             self.stop_node(&mut self.lock_state(), Err(error.into()));
         }
     }
 
-    /// Runs the core, sends its packets, and collects its batch and its events.
+    /// Runs the core, and collects its packets, its batch and its events. The caller must then unlock the
+    /// node and write the sockets.
     fn process_inputs(&self, state: &mut DriverState, now: Now) -> io::Result<()> {
-        if let Some(transport) = &mut state.transport {
-            transport.set_frame_poll_interval(state.core.get_frame_poll_interval());
-            transport.poll_connections(now.monotonic)?;
-        }
         if let Some(job_queues) = &state.job_queues {
             job_queues.finish_jobs(&mut state.core, now);
         }
         if let Some((submission, has_more)) = self.submissions.pop_submission() {
             if has_more {
-                self.poller.wake()?;
+                self.network.poller.wake()?;
             }
             let requests = submission(&state.core);
             state.submit_requests(now, requests);
         }
-        state.exchange_packets(now);
+        (self.network).deliver_inputs(&mut state.core, now, &mut state.input_buffer);
+        state.core.process(now);
+        self.network.collect_outputs(&mut state.core, now);
         *self
             .publication
             .lock()
@@ -366,29 +376,14 @@ impl Driver {
         if has_awaited_event || state.events.has_lifecycle_event != had_lifecycle_event {
             self.state.notify_waiters();
         }
-        if let Some(error) = state.core.get_fatal_error().cloned() {
-            self.stop_node(state, Err(error.into()));
-        } else if state.core.is_shutdown_complete() {
-            self.stop_node(state, Ok(()));
-        }
-        self.update_timer(state, now.monotonic)
-    }
-
-    fn update_timer(&self, state: &mut DriverState, processed_time: Duration) -> io::Result<()> {
-        let transport_deadline = state
-            .transport
-            .as_ref()
-            .map_or(Duration::MAX, Transport::get_next_timeout);
-        let deadline =
-            transport_deadline.min(state.core.get_next_timeout().unwrap_or(Duration::MAX));
-        if deadline == state.timer_deadline && deadline > processed_time {
-            return Ok(());
-        }
-        state.timer_deadline = deadline;
-        let delay = deadline
-            .saturating_sub(self.clock.get_time().monotonic)
-            .min(MAX_TIMER_DELAY);
-        self.poller.set_timer(delay.div_f64(self.clock.get_rate()))
+        let exit_result = match state.core.get_fatal_error() {
+            Some(error) => Err(error.clone().into()),
+            None if state.core.is_shutdown_complete() => Ok(()),
+            None => return Ok(()),
+        };
+        let result = self.network.write_sockets();
+        self.stop_node(state, exit_result);
+        result
     }
 
     /// The body of an I/O thread. It returns when the node has stopped.
@@ -405,7 +400,7 @@ impl Driver {
             );
         }
         drop(state);
-        if let Err(error) = self.poller.enable_standby() {
+        if let Err(error) = self.network.poller.enable_standby() {
             tracing::error!(%error, "cannot enable the standby I/O thread");
         }
         self.wake_io_thread();
@@ -434,18 +429,28 @@ impl Driver {
     fn run_io_loop(&self, role: IoRole) -> Result<(), NodeFailure> {
         let mut socket_events = Vec::new();
         let mut completed_write = None;
-        while let Some((mut state, now)) = self.lock_io_state() {
+        loop {
+            self.network.read_sockets(&mut socket_events)?;
+            let Some((mut state, now)) = self.lock_io_state() else {
+                return Ok(());
+            };
             if let Some((writer, batch, duration)) = completed_write.take() {
                 state.handle_batch_synced(now, writer, batch, duration);
             }
-            state.handle_poll_result(now, &mut socket_events);
             self.process_inputs(&mut state, now)?;
             let mut responses = state.take_responses();
-            let is_idle =
-                state.writer.is_some() && state.pending_batch.is_none() && responses.is_empty();
-            if is_idle && state.core.process_idle_work(|| self.clock.get_time()) {
-                self.process_inputs(&mut state, self.clock.get_time())?;
-                responses = state.take_responses();
+            if state.is_log_idle() && responses.is_empty() {
+                // Idle work must not delay packets.
+                if self.network.has_packets() {
+                    drop(state);
+                    self.network.write_sockets()?;
+                    // Host threads would leave their input to a thread that waits in order.
+                    state = self.lock_state();
+                }
+                if state.is_log_idle() && state.core.process_idle_work(|| self.clock.get_time()) {
+                    self.process_inputs(&mut state, self.clock.get_time())?;
+                    responses = state.take_responses();
+                }
             }
             let write = state
                 .pending_batch
@@ -454,24 +459,27 @@ impl Driver {
 
             let has_backlog = state.core.has_command_backlog();
             drop(state);
+            let result = self.network.write_sockets();
             self.run_callbacks(responses);
+            result?;
             if has_backlog && write.is_none() {
                 self.state.yield_to_waiters();
             }
             match (write, role) {
                 (Some((writer, batch)), IoRole::Primary) => {
-                    self.poller.enable_standby()?;
+                    self.network.poller.enable_standby()?;
                     completed_write = Some(write_batch(writer, batch)?);
-                    self.poller.disable_standby(&mut socket_events)?;
+                    self.network.poller.disable_standby(&mut socket_events)?;
                 }
                 (Some((writer, batch)), IoRole::Standby) => {
                     completed_write = Some(write_batch(writer, batch)?)
                 }
-                (None, IoRole::Primary) => self.poller.wait(&mut socket_events)?,
-                (None, IoRole::Standby) => self.poller.wait_on_standby(&mut socket_events)?,
+                (None, IoRole::Primary) => self.network.poller.wait(&mut socket_events)?,
+                (None, IoRole::Standby) => {
+                    self.network.poller.wait_on_standby(&mut socket_events)?
+                }
             }
         }
-        Ok(())
     }
 }
 
@@ -530,24 +538,9 @@ impl DriverState {
         }
     }
 
-    pub fn get_metrics(&self) -> IoMetrics {
-        let IoMetrics {
-            disk_byte_count,
-            sync_count,
-            sync_duration,
-            ..
-        } = self.disk_metrics;
-        IoMetrics {
-            disk_byte_count,
-            sync_count,
-            sync_duration,
-            dropped_event_count: self.events.dropped_event_count,
-            ..self
-                .transport
-                .as_ref()
-                .map(Transport::get_metrics)
-                .unwrap_or_default()
-        }
+    /// Returns whether the node runs, and has no log write in flight or waiting.
+    fn is_log_idle(&self) -> bool {
+        self.writer.is_some() && self.pending_batch.is_none()
     }
 
     fn handle_batch_synced(
@@ -564,63 +557,9 @@ impl DriverState {
         self.core.handle_batch_synced(now, batch);
     }
 
-    fn handle_poll_result(&mut self, now: Now, socket_events: &mut Vec<SocketEvent>) {
-        for event in socket_events.drain(..) {
-            if event.token == TIMER_TOKEN {
-                // An injected clock may not have reached the deadline yet.
-                self.timer_deadline = Duration::ZERO;
-            } else if let Some(transport) = &mut self.transport {
-                transport.handle_socket_event(now.monotonic, event);
-            }
-        }
-    }
-
-    /// Passes received packets to the core and its packets to the sockets.
-    fn exchange_packets(&mut self, now: Now) {
-        let core = &mut self.core;
-        let Some(transport) = &mut self.transport else {
-            core.process(now);
-            while core.poll_transmit().is_some() {}
-            return;
-        };
-        loop {
-            while let Some(event) = transport.poll_event() {
-                deliver_transport_event(core, now, event);
-            }
-            core.process(now);
-            while let Some((peer_id, packet)) = core.poll_transmit() {
-                transport.send_packet(now.monotonic, peer_id, packet);
-            }
-            transport.flush(now.monotonic, |peer_id| core.get_peer_address(peer_id));
-            for buffer in transport.drain_sent_buffers() {
-                core.reuse_packet_buffer(buffer);
-            }
-            transport.set_removed_nodes(now.monotonic, core.get_removed_nodes(), || {
-                core.get_cluster_view().get_access_version()
-            });
-            if !transport.has_events() {
-                return;
-            }
-        }
-    }
-
     fn take_responses(&mut self) -> Vec<(ResponseCallback, RequestResult)> {
         std::iter::from_fn(|| self.core.poll_response())
             .filter_map(|(request_id, result)| Some((self.callbacks.remove(&request_id)?, result)))
             .collect()
-    }
-}
-
-fn deliver_transport_event(core: &mut NodeCore, now: Now, event: TransportEvent) {
-    match event {
-        TransportEvent::Packet(peer_id, packet) => {
-            if let Err(error) = core.handle_packet(now, peer_id, packet) {
-                tracing::warn!(peer = peer_id.0, %error, "discarded a malformed packet");
-            }
-        }
-        TransportEvent::Activity(peer_id) => core.handle_peer_activity(now, peer_id),
-        TransportEvent::Removal(version) => core.handle_removal_notice(version),
-        TransportEvent::Succession => core.merge_freeze(now, Freeze::SUPERSEDED),
-        TransportEvent::Disconnected(peer_id) => core.handle_peer_disconnected(now, peer_id),
     }
 }

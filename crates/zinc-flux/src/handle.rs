@@ -277,7 +277,7 @@ impl NodeHandle {
 
     /// Returns the node's network and disk counters.
     pub fn get_io_metrics(&self) -> IoMetrics {
-        self.get_driver().lock_state().get_metrics()
+        self.get_driver().get_metrics()
     }
 
     /// Returns the durations for which threads have held the node's lock since its start.
@@ -303,9 +303,7 @@ impl NodeHandle {
             .write()
             .unwrap_or_else(PoisonError::into_inner);
         *stored_credentials = Some(credentials.clone());
-        if let Some(transport) = &mut self.get_driver().lock_state().transport {
-            transport.credentials = credentials;
-        }
+        self.get_driver().network.set_credentials(credentials);
         Ok(())
     }
 

@@ -21,6 +21,7 @@ mod http;
 mod job_queues;
 mod layout;
 mod listener;
+mod network;
 mod node;
 mod node_lock;
 mod poller;

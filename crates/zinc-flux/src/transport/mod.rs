@@ -18,6 +18,7 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::ops::Deref;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -41,7 +42,7 @@ use crate::poller::SocketEvent;
 use crate::{IoMetrics, PacketFilter};
 
 const LISTENER_TOKEN: Token = Token(0);
-/// One read per socket event, after which other sockets and the host get the node's lock.
+/// One read per socket event, after which other sockets and the node get their turn.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// What the transport reports to the node.
@@ -192,7 +193,11 @@ impl Transport {
     }
 
     /// Runs due timers, connects to peers that have packets, and writes each socket once.
-    pub fn flush<'a>(&mut self, now: Duration, get_address: impl Fn(NodeId) -> Option<&'a str>) {
+    pub fn flush<A: Deref<Target = str>>(
+        &mut self,
+        now: Duration,
+        get_address: impl Fn(NodeId) -> Option<A>,
+    ) {
         while let Some((peer_id, packet)) = self
             .delay_queue
             .as_mut()
@@ -221,11 +226,11 @@ impl Transport {
         self.sent_buffers.drain(..)
     }
 
-    fn route_packets<'a>(
+    fn route_packets<A: Deref<Target = str>>(
         &mut self,
         now: Duration,
         peer_id: NodeId,
-        get_address: impl Fn(NodeId) -> Option<&'a str>,
+        get_address: impl Fn(NodeId) -> Option<A>,
     ) {
         let Some(peer) = self
             .peers
@@ -242,7 +247,7 @@ impl Transport {
             self.dirty_tokens.push(token);
         } else if peer.dial_token.is_none() {
             let address = get_address(peer_id).filter(|_| !self.removed_nodes.contains(&peer_id));
-            self.dial_peer(now, peer_id, address);
+            self.dial_peer(now, peer_id, address.as_deref());
         }
     }
 
