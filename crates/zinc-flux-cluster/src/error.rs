@@ -51,11 +51,11 @@ pub enum FatalError {
     #[error("the directory's snapshot or entry at index {index} cannot be decoded: {source}")]
     InvalidDirectory { index: u64, source: postcard::Error },
     #[error(
-        "the snapshot or entry at index {index} of registry shard {shard} cannot be decoded: {source}"
+        "the snapshot or entry at index {index} of registry shard {shard} cannot be decoded: {cause}"
     )]
     InvalidShard {
         shard: ShardId,
         index: u64,
-        source: postcard::Error,
+        cause: String,
     },
 }

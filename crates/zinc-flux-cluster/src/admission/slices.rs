@@ -34,6 +34,8 @@ pub(crate) enum RequestStep {
     SendSearch,
     DispatchRequest,
     DispatchResponse,
+    UpdateRegistry,
+    ScanRegistry,
 }
 
 /// Regions in the order of their turns, each at most once.
@@ -68,7 +70,7 @@ pub(crate) struct SliceScheduler {
     slice_time: Duration,
     pause_end_time: Duration,
     /// By [`RequestStep`], the steps of the current call.
-    step_counts: [usize; 3],
+    step_counts: [usize; 5],
     applying_regions: TurnQueue,
     executing_regions: TurnQueue,
 }
@@ -84,7 +86,7 @@ impl SliceScheduler {
             has_executed: false,
             slice_time: Duration::ZERO,
             pause_end_time: Duration::ZERO,
-            step_counts: [0; 3],
+            step_counts: [0; 5],
             applying_regions: TurnQueue::default(),
             executing_regions: TurnQueue::default(),
         }
@@ -99,7 +101,7 @@ impl SliceScheduler {
         if self.is_slice_open || !self.has_backlog() {
             self.slice_time = now;
         }
-        self.step_counts = [0; 3];
+        self.step_counts = [0; 5];
     }
 
     /// Renews the budget for the commands that join a tick.
@@ -146,6 +148,12 @@ impl SliceScheduler {
         (*count < MAX_STEP_COUNT)
             .then(poll_input)?
             .inspect(|_| *count += 1)
+    }
+
+    /// Counts a large step as `step_count` further ones.
+    pub fn charge_steps(&mut self, step: RequestStep, step_count: usize) {
+        let count = &mut self.step_counts[step as usize];
+        *count = (*count + step_count).min(MAX_STEP_COUNT);
     }
 
     /// Returns whether `region` may execute another request now.

@@ -12,8 +12,10 @@ use super::RequestId;
 
 /// The most shards of a registry. Their groups have the IDs below the directory's.
 const MAX_SHARD_COUNT: u32 = 64;
-/// The most accounts in one request to a shard, and in one page of a region's accounts.
-pub(crate) const MAX_BATCH_ACCOUNT_COUNT: usize = 16_384;
+/// The most accounts in a frequent request or log entry. A node handles each in one step.
+pub(crate) const MAX_STEP_ACCOUNT_COUNT: usize = 1024;
+/// The most accounts in any other request, and in one page of a region's accounts.
+pub(crate) const MAX_BATCH_ACCOUNT_COUNT: usize = 4096;
 /// How long a search for an account, and each of its requests to a shard, may take.
 pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout of a [`LocatorRequest`], whose last request may begin just before its deadline.
@@ -60,7 +62,8 @@ impl std::fmt::Display for ShardId {
 /// What a shard's leader reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardStatus {
-    /// Whether the shard has read every region since its last reset. Until then it answers nothing.
+    /// Whether the shard has read every region since its last reset. Until then it grants no ID, and
+    /// calls none absent.
     pub is_complete: bool,
     /// Some of the regions that have not answered the current scan.
     pub silent_regions: Vec<RegionId>,
@@ -130,6 +133,8 @@ pub enum ShardAnswer {
     /// With the version above which the account's path must start, and the marker to log before it.
     Granted(LogId, u64, CutMarker),
     Full,
+    /// The answer of a rebuilding shard to `Peek`: where the account has been, if it knows that.
+    Hint(Option<AccountPointer>),
 }
 
 /// A grant, or the point before which all grants of a shard are void.

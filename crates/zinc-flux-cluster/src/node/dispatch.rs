@@ -34,7 +34,7 @@ impl NodeCore {
             }
             self.control
                 .process(&mut self.context, &mut self.regions, &self.shards);
-            self.shards.process(&mut self.context);
+            self.shards.process(&mut self.context)?;
             has_progress |= self.dispatch_route_changes();
             has_progress |= self.dispatch_requests()?;
             has_progress |= self.account_locator.send_requests(&mut self.context);
@@ -87,7 +87,7 @@ impl NodeCore {
                 self.control
                     .handle_directory_event(&mut self.context, event)?;
             } else if let Some(shard) = ShardId::from_group(group) {
-                self.shards.handle_event(&mut self.context, shard, event)?;
+                self.shards.handle_event(&mut self.context, shard, event);
             } else {
                 self.regions
                     .handle_event(&mut self.context, RegionId(group.0), event)?;
@@ -153,9 +153,10 @@ impl NodeCore {
                 self.control
                     .handle_request(context, regions, &self.shards, reply_to, request)
             }
-            AnyRequest::Locator(request) => self
-                .account_locator
-                .handle_request(context, reply_to, request),
+            AnyRequest::Locator(request) => {
+                self.account_locator
+                    .handle_request(context, &self.shards, reply_to, request)
+            }
             AnyRequest::Shard(shard, request) => self
                 .shards
                 .handle_request(context, reply_to, shard, request),

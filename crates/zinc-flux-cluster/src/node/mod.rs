@@ -27,7 +27,7 @@ use crate::legacy::SealRecords;
 use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
-use crate::region::{BackgroundJob, RegionHost};
+use crate::region::{BackgroundJob, JobOwner, RegionHost};
 use crate::registry::{AccountLocator, ShardHost};
 use crate::relay::Relay;
 use crate::request::OutboundRequests;
@@ -257,14 +257,23 @@ impl NodeCore {
 
     /// Removes the next job to run without the lock. Every job must be returned, in any order.
     pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
-        self.regions.poll_background_job()
+        let shard_job = self
+            .shards
+            .poll_job()
+            .map(|job| JobOwner::Shard(job.into()));
+        (shard_job.or_else(|| self.regions.poll_background_job().map(JobOwner::Region)))
+            .map(BackgroundJob)
     }
 
     /// Uses the result of `job`, from [`poll_background_job`](Self::poll_background_job).
     pub fn finish_background_job(&mut self, now: Now, job: BackgroundJob) {
         self.context.set_time(now);
         if self.fatal_error.is_none() {
-            self.fatal_error = self.regions.finish_job(&mut self.context, job).err();
+            let result = match job.0 {
+                JobOwner::Region(job) => self.regions.finish_job(&mut self.context, job),
+                JobOwner::Shard(job) => self.shards.finish_job(&mut self.context, *job),
+            };
+            self.fatal_error = result.err();
         }
     }
 

@@ -12,11 +12,12 @@ use zinc_flux_ledger::{AccountId, AccountPointer, CutMarker, RegionId, RegionSta
 
 use crate::context::Context;
 use crate::message::{
-    AnyRequest, Destination, LOCATOR_TIMEOUT, MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest,
-    RequestId, RequestResult, ShardId, ShardRequest, get_group_id,
+    AnyRequest, Destination, LOCATOR_TIMEOUT, MAX_STEP_ACCOUNT_COUNT, RegionPeerRequest, RequestId,
+    RequestResult, ShardId, ShardRequest, get_group_id,
 };
 use crate::request::Requester;
 
+const MAX_ROUND_ACCOUNT_COUNT: usize = 16_384;
 /// The delay after a round that left records unreported.
 const SHORT_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -50,7 +51,7 @@ impl DepartureReporter {
             return;
         };
         let mut batches = BTreeMap::<ShardId, (Vec<(AccountId, AccountPointer)>, Vec<_>)>::new();
-        let mut capacity = MAX_BATCH_ACCOUNT_COUNT;
+        let mut capacity = MAX_ROUND_ACCOUNT_COUNT;
         let mut marker = CutMarker::default();
         let mut states = Vec::new();
         for state in leaders {
@@ -87,9 +88,14 @@ impl DepartureReporter {
                 interval.mul_f64(1.0 - context.random.f64() / 4.0)
             };
         for (shard, (pointers, departures)) in batches {
-            let request = AnyRequest::Shard(shard, ShardRequest::Report(pointers, marker));
-            let id = send_request(context, Destination::Leader(shard.get_group()), request);
-            self.pending_reports.insert(id, departures);
+            // The pointers of the departures come first.
+            let mut departures = departures.chunks(MAX_STEP_ACCOUNT_COUNT);
+            for pointers in pointers.chunks(MAX_STEP_ACCOUNT_COUNT) {
+                let request =
+                    AnyRequest::Shard(shard, ShardRequest::Report(pointers.to_vec(), marker));
+                let id = send_request(context, Destination::Leader(shard.get_group()), request);
+                (self.pending_reports).insert(id, departures.next().unwrap_or_default().to_vec());
+            }
         }
     }
 

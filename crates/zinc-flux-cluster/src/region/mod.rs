@@ -39,5 +39,6 @@ mod write_queue;
 mod writes;
 
 pub use self::background_job::BackgroundJob;
+pub(crate) use self::background_job::JobOwner;
 pub(crate) use self::host::RegionHost;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};

@@ -10,12 +10,14 @@ use zinc_flux_ledger::{AccountId, CutMarker};
 use zinc_flux_replication::{LogId, encode_value};
 
 use super::closed_duplicates::ClosedDuplicateFinder;
-use super::scan::{DuplicateDetector, Scan};
+use super::duplicates::DuplicateDetector;
+use super::scan::Scan;
 use super::state::{ShardCommand, ShardState};
+use crate::admission::RequestStep;
 use crate::context::Context;
 use crate::message::{
-    DuplicateAccount, Grant, ListRequest, RegistryResponse, RequestError, RequestId, RequestResult,
-    Response, ShardAnswer, ShardId, ShardRequest, ShardStatus,
+    DuplicateAccount, Grant, ListRequest, MAX_STEP_ACCOUNT_COUNT, RegistryResponse, RequestError,
+    RequestId, RequestResult, Response, ShardAnswer, ShardId, ShardRequest, ShardStatus,
 };
 use crate::request::{ReplyTo, compute_backoff};
 
@@ -24,6 +26,10 @@ const MAX_WAITER_COUNT: usize = 16_384;
 /// The time between scans while IDs have several holders.
 const MIN_RESCAN_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESCAN_DELAY: Duration = Duration::from_secs(300);
+/// A scan takes no further page while this many of its log entries are unapplied.
+const MAX_PENDING_MERGE_COUNT: usize = 64;
+/// The listed accounts that count as one step of a slice.
+const STEP_ACCOUNT_COUNT: usize = 64;
 /// The most regions, and the most duplicates, that a status names.
 const MAX_SAMPLE_COUNT: usize = 8;
 
@@ -36,6 +42,7 @@ pub(super) struct ShardLeader {
     /// The reset that `scan` and `detector` belong to, once the state has a valid one.
     reset_id: Option<LogId>,
     scan: Option<Scan>,
+    pending_merges: VecDeque<LogId>,
     next_scan_time: Option<Duration>,
     scan_count: u32,
     detector: DuplicateDetector,
@@ -54,6 +61,7 @@ impl ShardLeader {
             read_count: 0,
             reset_id: None,
             scan: None,
+            pending_merges: VecDeque::new(),
             next_scan_time: None,
             scan_count: 0,
             detector: DuplicateDetector::default(),
@@ -128,9 +136,13 @@ impl ShardLeader {
             return context.respond(reply_to, Err(RequestError::Overloaded));
         }
         let command = match request {
-            ShardRequest::Find(_) | ShardRequest::Peek(_) | ShardRequest::Claim(_)
-                if !self.is_complete(state) =>
-            {
+            ShardRequest::Peek(accounts) if !self.is_complete(state) => {
+                let hints = accounts
+                    .iter()
+                    .map(|&id| ShardAnswer::Hint(state.find_hint(id)));
+                return self.send_answers(context, reply_to, Some(hints.collect()));
+            }
+            ShardRequest::Find(_) | ShardRequest::Claim(_) if !self.is_complete(state) => {
                 return self.defer_request(context, reply_to);
             }
             ShardRequest::Peek(accounts) => {
@@ -192,23 +204,46 @@ impl ShardLeader {
         answers: Option<Vec<ShardAnswer>>,
     ) {
         self.observe_reset(context, state);
+        self.pending_merges.pop_front_if(|merge_id| *merge_id <= id);
         if let Some(reply_to) = self.writers.remove(&id) {
             self.send_answers(context, reply_to, answers);
         }
     }
 
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
-        let (Some(scan), Some(reset_id)) = (&mut self.scan, self.reset_id) else {
-            return;
-        };
-        let Some(page) = scan.handle_response(context.now.monotonic, id, result) else {
-            return;
-        };
-        self.closed_duplicates.record_page(&page);
-        // An empty page has a marker too, because it can result from a closure whose record is dropped.
-        if self.log_marker(context, page.marker) && !page.accounts.is_empty() {
-            let pointers = page.list_pointers();
-            self.propose_command(context, &ShardCommand::Merge { reset_id, pointers });
+        if let Some(scan) = &mut self.scan {
+            scan.handle_response(context.now.monotonic, id, result);
+        }
+    }
+
+    /// Proposes the scan's received pages, and searches its listings once it has all, within the slice.
+    fn process_pages(&mut self, context: &mut Context, reset_id: LogId) {
+        let step = RequestStep::ScanRegistry;
+        while self.pending_merges.len() < MAX_PENDING_MERGE_COUNT
+            && let Some(page) = context
+                .slices
+                .poll_step(step, || self.scan.as_mut()?.take_page())
+        {
+            (context.slices).charge_steps(step, 2 * page.accounts.len() / STEP_ACCOUNT_COUNT);
+            self.closed_duplicates.record_page(&page);
+            // An empty page has a marker too, because it can result from a closure whose record is dropped.
+            if self.log_marker(context, page.marker) {
+                for pointers in page.list_pointers().chunks(MAX_STEP_ACCOUNT_COUNT) {
+                    let pointers = pointers.to_vec();
+                    let id =
+                        self.propose_command(context, &ShardCommand::Merge { reset_id, pointers });
+                    self.pending_merges.extend(id);
+                }
+            }
+        }
+        while let Some(scan) = self.scan.as_mut().filter(|scan| scan.has_all_pages())
+            && let Some(count) = context
+                .slices
+                .poll_step(step, || scan.listings.search_bucket())
+        {
+            context
+                .slices
+                .charge_steps(step, count / STEP_ACCOUNT_COUNT);
         }
     }
 
@@ -217,8 +252,11 @@ impl ShardLeader {
         let (now, Some(reset_id)) = (context.now.monotonic, self.reset_id) else {
             return;
         };
-        if let Some(scan) = self.scan.take_if(|scan| scan.is_finished()) {
-            let has_suspects = self.detector.record_scan(scan);
+        self.process_pages(context, reset_id);
+        if let Some(scan) =
+            (self.scan).take_if(|scan| scan.has_all_pages() && !scan.listings.has_buckets())
+        {
+            let has_suspects = self.detector.record_scan(scan.listings);
             let (accounts, needs_scan) = self.closed_duplicates.finish_scan();
             let has_suspects = has_suspects || needs_scan;
             if !accounts.is_empty() {
@@ -260,7 +298,7 @@ impl ShardLeader {
                 shard_count: state.shard_count,
                 first_account: AccountId(0),
             };
-            self.scan = Some(Scan::new(request));
+            self.scan = Some(Scan::new(request, self.detector.create_listings()));
             self.closed_duplicates
                 .begin_scan(state.list_duplicate_ids());
         }

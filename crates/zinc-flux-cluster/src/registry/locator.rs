@@ -11,13 +11,14 @@ use zinc_flux_ledger::{
 };
 
 use super::search::{Search, SearchResult, Step};
+use super::shards::ShardHost;
 use crate::admission::RequestStep;
 use crate::context::Context;
 use crate::message::{
     AnyRegionRequest, AnyRequest, Claim, Claimant, Destination, LocatorRequest,
-    MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse,
-    RequestError, RequestId, RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardId,
-    ShardRequest, get_group_id,
+    MAX_STEP_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse,
+    RequestError, RequestId, RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardAnswer,
+    ShardId, ShardRequest, get_group_id,
 };
 use crate::request::{ReplyTo, Requester};
 
@@ -29,6 +30,10 @@ const MAX_PENDING_REQUEST_COUNT: usize = 8192;
 /// another. Requests to a silent region, which last until their timeout, thus delay no other region.
 const MAX_SHARED_REQUEST_COUNT: usize = 4096;
 const RESERVED_REQUEST_COUNT: usize = 32;
+/// After this time without an answer, a speculative search asks the shard's leader.
+const SPECULATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The searches of one request or response that count as one step of a slice.
+const STEP_SEARCH_COUNT: usize = 16;
 
 /// Who awaits a search.
 #[derive(Clone, Copy)]
@@ -45,9 +50,22 @@ struct Task {
     deadline: Duration,
 }
 
+impl Task {
+    fn get_timeout(&self, now: Duration) -> Duration {
+        let timeout = self.deadline.saturating_sub(now);
+        match self.search.is_speculative {
+            true => timeout.min(SPECULATION_TIMEOUT),
+            false => timeout,
+        }
+    }
+}
+
+/// A shard, and whether the requests are peeks. A rebuilding shard answers only those.
+type ShardChannel = (ShardId, bool);
+
 enum PendingRequest {
     Region(RegionId, Box<AnyRegionRequest>, Box<Task>),
-    Shard(ShardId, Vec<Task>),
+    Shard(ShardChannel, Vec<Task>),
     Broadcast(ReplyTo),
 }
 
@@ -79,13 +97,14 @@ pub(crate) struct AccountLocator {
     broadcasts: BTreeMap<ReplyTo, u32>,
     /// The shards whose latest request timed out. One request at a time tries such a shard, and
     /// other searches fail at once, so that the commands in a batch with them are not delayed.
-    silent_shards: BTreeSet<ShardId>,
+    silent_shards: BTreeSet<ShardChannel>,
 }
 
 impl AccountLocator {
     pub(crate) fn handle_request(
         &mut self,
         context: &mut Context,
+        shards: &ShardHost,
         reply_to: ReplyTo,
         request: LocatorRequest,
     ) {
@@ -95,10 +114,7 @@ impl AccountLocator {
         match request {
             LocatorRequest::Locate(account, region_hint) => {
                 let mut search = Search::new(account, None, true);
-                let step = match region_hint {
-                    Some(region) => search.follow_hint(region),
-                    None => search.query_registry(),
-                };
+                let step = select_first_step(context, shards, &mut search, region_hint);
                 self.begin_task(context, Caller::Locate(reply_to), search, step);
             }
             LocatorRequest::ReadAccount(region, account) => {
@@ -109,7 +125,7 @@ impl AccountLocator {
                 self.begin_task(context, caller, search, Step::Read(region));
             }
             LocatorRequest::Resolve(claimant, accounts) => {
-                self.begin_resolution(context, reply_to, claimant, accounts);
+                self.begin_resolution(context, shards, reply_to, claimant, accounts);
             }
             LocatorRequest::Broadcast(request) => self.begin_broadcast(context, reply_to, &request),
             LocatorRequest::TakeResolutions(id) => {
@@ -138,6 +154,7 @@ impl AccountLocator {
     fn begin_resolution(
         &mut self,
         context: &mut Context,
+        shards: &ShardHost,
         reply_to: ReplyTo,
         claimant: Claimant,
         accounts: Vec<(AccountId, MissingAccount)>,
@@ -145,16 +162,22 @@ impl AccountLocator {
         if accounts.is_empty() {
             return context.respond(reply_to, Err(RequestError::Invalid("no accounts".into())));
         }
+        (context.slices).charge_steps(
+            RequestStep::DispatchRequest,
+            accounts.len() / STEP_SEARCH_COUNT,
+        );
         let results = vec![Resolution::Unavailable; accounts.len()];
         self.resolutions.insert(reply_to, (accounts.len(), results));
         for (index, (account, missing)) in accounts.into_iter().enumerate() {
             let mut search = Search::new(account, missing.needs_claim.then_some(claimant), false);
             // The region's trace also names the parcel, which may not have arrived.
             let own_region = missing.departure.map(|_| claimant.region);
-            let step = match own_region.or(missing.region_hint) {
-                Some(region) => search.follow_hint(region),
-                None => search.query_registry(),
-            };
+            let step = select_first_step(
+                context,
+                shards,
+                &mut search,
+                own_region.or(missing.region_hint),
+            );
             let caller = Caller::Resolve(reply_to, index, claimant.region);
             self.begin_task(context, caller, search, step);
         }
@@ -178,11 +201,14 @@ impl AccountLocator {
 
     fn queue_step(&mut self, context: &mut Context, step: Step, task: Task) {
         let account = task.search.account;
-        let shard = context.routes.get_view().find_shard(account);
-        let allowance = context.get_commit_allowance() * u32::from(shard.is_some());
+        let (now, shard) = (
+            context.now.monotonic,
+            context.routes.get_view().find_shard(account),
+        );
+        let get_allowance = || context.get_commit_allowance() * u32::from(shard.is_some());
         match (step, shard) {
             (Step::Finish(result), _) => self.finish_task(context, task, result),
-            _ if context.now.monotonic >= task.deadline + allowance => {
+            _ if now >= task.deadline && now >= task.deadline + get_allowance() => {
                 self.finish_task(context, task, SearchResult::Failed);
             }
             (Step::Read(region), _) => {
@@ -230,7 +256,7 @@ impl AccountLocator {
                     Requester::AccountLocator,
                     Destination::Leader(get_group_id(region)),
                     AnyRequest::Region(region, request.clone()),
-                    task.deadline.saturating_sub(context.now.monotonic),
+                    task.get_timeout(context.now.monotonic),
                 );
                 *self.region_request_counts.entry(region).or_default() += 1;
                 (self.pending_requests).insert(
@@ -287,15 +313,18 @@ impl AccountLocator {
     ) {
         let mut steps = steps.into_iter();
         while steps.len() > 0 {
-            let (items, tasks): (_, Vec<_>) = steps.by_ref().take(MAX_BATCH_ACCOUNT_COUNT).unzip();
-            let is_pending = |request: &PendingRequest| matches!(request, PendingRequest::Shard(other, _) if *other == shard);
-            if self.silent_shards.contains(&shard) && self.pending_requests.values().any(is_pending)
+            let (items, tasks): (_, Vec<_>) = steps.by_ref().take(MAX_STEP_ACCOUNT_COUNT).unzip();
+            let request = build_request(items);
+            let channel = (shard, matches!(request, ShardRequest::Peek(_)));
+            let is_pending = |request: &PendingRequest| matches!(request, PendingRequest::Shard(other, _) if *other == channel);
+            if self.silent_shards.contains(&channel)
+                && self.pending_requests.values().any(is_pending)
             {
                 self.fail_tasks(context, tasks);
                 continue;
             }
-            let id = send_to_shard(context, shard, build_request(items));
-            (self.pending_requests).insert(id, PendingRequest::Shard(shard, tasks));
+            let id = send_to_shard(context, shard, request);
+            (self.pending_requests).insert(id, PendingRequest::Shard(channel, tasks));
         }
     }
 
@@ -324,18 +353,25 @@ impl AccountLocator {
                 self.handle_region_response(context, region, *task, result);
             }
             (
-                Some(PendingRequest::Shard(shard, tasks)),
+                Some(PendingRequest::Shard((shard, _), tasks)),
                 Ok(Response::Registry(RegistryResponse::Answers(answers))),
             ) if answers.len() == tasks.len() => {
-                self.silent_shards.remove(&shard);
+                (context.slices).charge_steps(
+                    RequestStep::DispatchResponse,
+                    tasks.len() / STEP_SEARCH_COUNT,
+                );
+                self.silent_shards.remove(&(shard, true));
+                if !matches!(answers.first(), Some(ShardAnswer::Hint(_))) {
+                    self.silent_shards.remove(&(shard, false));
+                }
                 for (mut task, answer) in tasks.into_iter().zip(answers) {
                     let step = task.search.handle_answer(shard, answer);
                     self.queue_step(context, step, task);
                 }
             }
-            (Some(PendingRequest::Shard(shard, tasks)), result) => {
+            (Some(PendingRequest::Shard(channel @ (shard, _), tasks)), result) => {
                 if matches!(result, Err(RequestError::Timeout)) {
-                    self.silent_shards.insert(shard);
+                    self.silent_shards.extend([channel, (shard, false)]);
                 }
                 self.fail_tasks(context, tasks);
             }
@@ -378,6 +414,7 @@ impl AccountLocator {
             (Err(RequestError::RegionRemoved { .. }), _) => {
                 task.search.handle_removed_region(region)
             }
+            _ if task.search.is_speculative => task.search.query_registry(),
             _ => Step::Finish(SearchResult::Failed),
         };
         self.queue_step(context, step, task);
@@ -469,4 +506,30 @@ fn send_to_shard(context: &mut Context, shard: ShardId, request: ShardRequest) -
         AnyRequest::Shard(shard, request),
         SEARCH_TIMEOUT,
     )
+}
+
+/// Starts at `region_hint`, or else where this node's own replica of the account's shard points.
+fn select_first_step(
+    context: &Context,
+    shards: &ShardHost,
+    search: &mut Search,
+    region_hint: Option<RegionId>,
+) -> Step {
+    if let Some(region) = region_hint {
+        return search.follow_hint(region);
+    }
+    let step = search.query_registry();
+    let find_pointer = || {
+        shards.find_hint(
+            context.routes.get_view().find_shard(search.account)?,
+            search.account,
+        )
+    };
+    match matches!(step, Step::Peek).then(find_pointer).flatten() {
+        Some(pointer) => {
+            search.is_speculative = true;
+            search.follow_pointer(pointer)
+        }
+        None => step,
+    }
 }

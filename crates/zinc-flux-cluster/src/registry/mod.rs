@@ -6,18 +6,24 @@
 //! | Module | Runs on | Job |
 //! |---|---|---|
 //! | `state`, `leader`, `shards` | A shard's replicas | Grants IDs and stores pointers |
-//! | `scan`, `closed_duplicates` | A shard's leader | Rebuilds the shard and finds duplicate IDs |
+//! | `table`, `packed_entries`, `jobs` | A shard's replicas | Holds the entries and their snapshots |
+//! | `scan`, `duplicates`, `closed_duplicates` | A shard's leader | Rebuilds the shard and finds duplicate IDs |
 //! | `search`, `locator` | Any node | Follows pointers, for a lookup or a claim |
 
 mod closed_duplicates;
+mod duplicates;
+mod jobs;
 mod leader;
 mod locator;
+mod packed_entries;
 mod scan;
 mod search;
 mod shards;
 mod state;
+mod table;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use jobs::ShardJob;
 pub(crate) use locator::AccountLocator;
 pub(crate) use shards::{ShardHost, encode_empty_shard};

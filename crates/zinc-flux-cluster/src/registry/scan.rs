@@ -6,47 +6,27 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use zinc_flux_ledger::{
     AccountId, AccountPointer, AccountPresence, CutMarker, KnownAccount, RegionId,
 };
 use zinc_flux_replication::GroupId;
 
+use super::duplicates::Listings;
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
-    AnyRequest, ControlResponse, Destination, DuplicateAccount, ListRequest,
-    MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionResponse, RequestError, RequestId,
-    RequestResult, Response, ShardId, get_group_id,
+    AnyRequest, ControlResponse, Destination, ListRequest, MAX_BATCH_ACCOUNT_COUNT,
+    RegionPeerRequest, RegionResponse, RequestError, RequestId, RequestResult, Response, ShardId,
+    get_group_id,
 };
 use crate::request::Requester;
 
-const MAX_PENDING_PAGE_COUNT: usize = 64;
+/// The number of pending pages is this divided by the size of recent pages, within `PAGE_COUNT_RANGE`.
+const PENDING_ACCOUNT_COUNT: usize = 1 << 15;
+const PAGE_COUNT_RANGE: (usize, usize) = (16, 256);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the regions whose request failed are asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// A region that lists an account or its parcel.
-#[derive(Clone, Copy)]
-struct Holder {
-    region: RegionId,
-    known: KnownAccount,
-}
-
-impl Holder {
-    fn is_held(&self) -> bool {
-        self.known.presence == AccountPresence::Held
-    }
-
-    /// Returns whether the account has stayed in the region since an earlier scan found `previous`.
-    fn has_stayed_since(&self, previous: &Self) -> bool {
-        self.region == previous.region
-            && previous.is_held()
-            && (self.known.arrival_version).is_some_and(|version| version <= previous.known.version)
-    }
-}
-
-type Holders = BTreeMap<AccountId, SmallVec<[Holder; 1]>>;
 
 /// One response of a region.
 pub(super) struct Page {
@@ -84,11 +64,15 @@ pub(super) struct Scan {
     retry_time: Option<Duration>,
     /// The regions whose latest request failed.
     pub silent_regions: BTreeSet<RegionId>,
-    holders: Holders,
+    /// The pages that the shard's leader has not merged.
+    received_pages: VecDeque<Page>,
+    /// It rises at once with the account count of a page, and falls slowly.
+    recent_page_length: usize,
+    pub listings: Listings,
 }
 
 impl Scan {
-    pub fn new(request: ListRequest) -> Self {
+    pub fn new(request: ListRequest, listings: Listings) -> Self {
         Self {
             request,
             has_regions: false,
@@ -98,7 +82,9 @@ impl Scan {
             failed_pages: Vec::new(),
             retry_time: None,
             silent_regions: BTreeSet::new(),
-            holders: Holders::new(),
+            received_pages: VecDeque::new(),
+            recent_page_length: PENDING_ACCOUNT_COUNT / 64,
+            listings,
         }
     }
 
@@ -106,11 +92,12 @@ impl Scan {
         self.retry_time
     }
 
-    pub fn is_finished(&self) -> bool {
+    pub fn has_all_pages(&self) -> bool {
         self.has_regions
             && self.queued_pages.is_empty()
             && self.pending_pages.is_empty()
             && self.failed_pages.is_empty()
+            && self.received_pages.is_empty()
     }
 
     pub fn send_requests(&mut self, context: &mut Context, shard: ShardId) {
@@ -127,9 +114,13 @@ impl Scan {
             ));
         }
         // Consecutive regions mostly share a leader, so requests that leave together share packets.
-        let is_batch_due = self.pending_pages.len() <= MAX_PENDING_PAGE_COUNT / 2;
+        let (min_count, max_count) = PAGE_COUNT_RANGE;
+        let max_pending_count = (PENDING_ACCOUNT_COUNT / self.recent_page_length.max(1))
+            .clamp(min_count, max_count)
+            .saturating_sub(self.received_pages.len());
+        let is_batch_due = self.pending_pages.len() <= max_pending_count / 2;
         while is_batch_due
-            && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
+            && self.pending_pages.len() < max_pending_count
             && let Some((region, first_account)) = self.queued_pages.pop_front()
         {
             let request = RegionPeerRequest::ListAccounts(ListRequest {
@@ -167,22 +158,13 @@ impl Scan {
         }
     }
 
-    /// Returns the page that the response to `id` holds.
-    pub fn handle_response(
-        &mut self,
-        now: Duration,
-        id: RequestId,
-        result: RequestResult,
-    ) -> Option<Page> {
-        if self
-            .regions_request
-            .take_if(|pending_id| *pending_id == id)
-            .is_some()
-        {
-            self.handle_region_list(now, result);
-            return None;
+    pub fn handle_response(&mut self, now: Duration, id: RequestId, result: RequestResult) {
+        if (self.regions_request.take_if(|pending_id| *pending_id == id)).is_some() {
+            return self.handle_region_list(now, result);
         }
-        let page @ (region, _) = self.pending_pages.remove(&id)?;
+        let Some(page @ (region, _)) = self.pending_pages.remove(&id) else {
+            return;
+        };
         if let Err(RequestError::RegionRemoved { heir, .. }) = result {
             // Its heir may have been read already, or may not be listed.
             self.silent_regions.remove(&region);
@@ -190,15 +172,18 @@ impl Scan {
                 Some(heir) => self
                     .queued_pages
                     .push_back((heir, self.request.first_account)),
-                None => *self = Self::new(self.request),
+                None => {
+                    self.listings.clear_accounts();
+                    *self = Self::new(self.request, std::mem::take(&mut self.listings));
+                }
             }
-            return None;
+            return;
         }
         let Ok(Response::Region(RegionResponse::KnownAccounts(accounts, marker))) = result else {
             self.silent_regions.insert(region);
             self.failed_pages.push(page);
             self.retry_time.get_or_insert(now + RETRY_DELAY);
-            return None;
+            return;
         };
         self.silent_regions.remove(&region);
         if let Some(last) = accounts.get(MAX_BATCH_ACCOUNT_COUNT - 1)
@@ -206,62 +191,20 @@ impl Scan {
         {
             self.queued_pages.push_back((region, AccountId(next_id)));
         }
-        for &known in &accounts {
-            if let AccountPresence::Held | AccountPresence::InParcel = known.presence {
-                let holders = self.holders.entry(known.account).or_default();
-                holders.retain(|holder| holder.region != region);
-                holders.push(Holder { region, known });
-            }
-        }
-        Some(Page {
+        self.recent_page_length = accounts.len().max(self.recent_page_length * 31 / 32);
+        self.received_pages.push_back(Page {
             region,
             accounts,
             marker,
-        })
-    }
-}
-
-/// Finds the IDs that several regions hold. An account that moves during a scan is listed twice
-/// too, so an ID is only a suspect until the next scan finds that it has stayed in two regions.
-#[derive(Default)]
-pub(super) struct DuplicateDetector {
-    /// The suspects of the previous scan, if there was one.
-    suspects: Option<Holders>,
-    pub duplicates: Vec<DuplicateAccount>,
-}
-
-impl DuplicateDetector {
-    /// Returns the IDs that several regions held in the latest scan, if another one will follow.
-    pub fn list_suspects(&self) -> BTreeSet<AccountId> {
-        let suspects = self.suspects.iter().flatten();
-        let is_held_twice =
-            |regions: &[Holder]| regions.iter().filter(|holder| holder.is_held()).count() > 1;
-        (suspects.filter_map(|(&account, regions)| is_held_twice(regions).then_some(account)))
-            .collect()
-    }
-
-    /// Returns whether another scan is needed, to confirm or to update the duplicates.
-    pub fn record_scan(&mut self, scan: Scan) -> bool {
-        let mut suspects = scan.holders;
-        suspects.retain(|_, regions| regions.len() > 1);
-        let previous_suspects = self.suspects.take();
-        let find_previous = |account| previous_suspects.as_ref()?.get(account);
-        let duplicates = suspects.iter().filter_map(|(account, regions)| {
-            let previous_regions = find_previous(account)?;
-            let mut regions: Vec<_> = (regions.iter())
-                .filter(|holder| {
-                    (previous_regions.iter()).any(|previous| holder.has_stayed_since(previous))
-                })
-                .map(|holder| holder.region)
-                .collect();
-            regions.sort_unstable();
-            let account = *account;
-            (regions.len() > 1).then_some(DuplicateAccount { account, regions })
         });
-        self.duplicates = duplicates.collect();
-        let needs_scan = (suspects.keys())
-            .any(|account| previous_suspects.is_none() || find_previous(account).is_some());
-        self.suspects = needs_scan.then_some(suspects);
-        needs_scan
+    }
+
+    /// Removes the oldest received page, and records its accounts in `listings`.
+    pub fn take_page(&mut self) -> Option<Page> {
+        let page = self.received_pages.pop_front()?;
+        for &known in &page.accounts {
+            self.listings.add_account(page.region, known);
+        }
+        Some(page)
     }
 }

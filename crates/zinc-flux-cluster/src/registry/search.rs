@@ -49,10 +49,12 @@ pub(super) struct Search {
     /// The registry's entry, unless it is a grant that a forwarding record has shown to be used.
     entry: Option<RegistryEntry>,
     /// The parcel whose receiver is being asked, or its sender if the receiver lacks the border.
-    parcel: Option<AccountLocation>,
+    parcel: Option<Box<AccountLocation>>,
     /// Whether a pointer has led to a removed region, and not on to its heir.
     has_reached_removed_region: bool,
     registry_read_count: u32,
+    /// Whether the search follows the pointer of a replica that may be far behind its shard.
+    pub is_speculative: bool,
 }
 
 impl Search {
@@ -65,10 +67,12 @@ impl Search {
             parcel: None,
             has_reached_removed_region: false,
             registry_read_count: 0,
+            is_speculative: false,
         }
     }
 
     pub fn query_registry(&mut self) -> Step {
+        (self.is_speculative, self.parcel) = (false, None);
         let read = if self.registry_read_count == 0 {
             Step::Peek
         } else {
@@ -97,6 +101,11 @@ impl Search {
     /// Starts at `region`, which may never have held the account.
     pub fn follow_hint(&self, region: RegionId) -> Step {
         Step::Trace(region, self.build_trace(0))
+    }
+
+    /// Starts at a `pointer` that may be outdated, or from an account that is closed.
+    pub fn follow_pointer(&self, pointer: AccountPointer) -> Step {
+        Step::Trace(pointer.region, self.build_trace(pointer.version))
     }
 
     /// Continues after a [`Step::Read`] in `region`, which does not hold the account.
@@ -134,6 +143,10 @@ impl Search {
             ShardAnswer::Granted(id, version, marker) => {
                 return Step::Finish(SearchResult::Granted(Grant { shard, id }, version, marker));
             }
+            ShardAnswer::Hint(pointer) => {
+                self.registry_read_count += 1;
+                return pointer.map_or(Step::Find, |pointer| self.follow_pointer(pointer));
+            }
             ShardAnswer::Entry(entry) => entry,
         };
         self.registry_read_count += 1;
@@ -151,10 +164,7 @@ impl Search {
                 };
                 Step::Trace(entry.pointer.region, request)
             }
-            None => Step::Trace(
-                entry.pointer.region,
-                self.build_trace(entry.pointer.version),
-            ),
+            None => self.follow_pointer(entry.pointer),
         }
     }
 
@@ -169,7 +179,7 @@ impl Search {
                 Step::Finish(SearchResult::Found(locate(None, account)))
             }
             (AccountTrace::ParcelPending, Some(parcel)) => {
-                Step::Finish(SearchResult::Found(parcel))
+                Step::Finish(SearchResult::Found(*parcel))
             }
             (AccountTrace::BorderAbsent(parcel), Some(location)) => {
                 let request = TraceRequest {
@@ -180,7 +190,7 @@ impl Search {
             }
             (AccountTrace::Departed { pointer, parcel }, _) => {
                 let (parcel, contents) = parcel.unzip();
-                self.parcel = contents.map(|account| locate(Some(pointer.region), account));
+                self.parcel = contents.map(|account| locate(Some(pointer.region), account).into());
                 self.entry.take_if(|entry| entry.grant.is_some());
                 let request = TraceRequest {
                     parcel,

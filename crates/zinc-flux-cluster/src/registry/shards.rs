@@ -1,24 +1,37 @@
 //! This node's replicas of registry shards.
 //!
 //! Invariant: a replica acts as leader only while its group has two voters, or the world one node,
-//! so a grant is never on one disk only.
+//! so a grant is never on one disk only. It handles the events of its group in order and in slices,
+//! except that the loss of its leadership takes effect at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_blob::Snapshot;
+use zinc_flux_ledger::{AccountId, AccountPointer};
 use zinc_flux_replication::GroupEvent;
 
+use super::jobs::{ENTRY_BYTES, Load, ShardJob, ShardWork};
 use super::leader::ShardLeader;
-use super::state::ShardState;
+use super::state::{ShardCommand, ShardState};
+use crate::admission::RequestStep;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::{RequestId, RequestResult, ShardId, ShardRequest, ShardStatus};
 use crate::request::ReplyTo;
 
+/// The entries that count as one step of a slice.
+const STEP_ENTRY_COUNT: usize = 8;
+
 #[derive(Default)]
 struct ShardReplica {
     state: ShardState,
+    /// The load whose result replaces `state`.
+    load: Option<Load>,
+    /// The events that wait for that load or for a slice.
+    events: VecDeque<GroupEvent>,
     /// The term in which Raft lets this replica propose. `leader` follows once it may act.
     elected_term: Option<u64>,
     leader: Option<Box<ShardLeader>>,
@@ -27,21 +40,117 @@ struct ShardReplica {
 impl ShardReplica {
     fn end_leadership(&mut self, context: &mut Context) {
         self.elected_term = None;
+        self.events.retain(|event| {
+            !matches!(
+                event,
+                GroupEvent::LeadershipAcquired { .. } | GroupEvent::ReadReady { .. }
+            )
+        });
         if let Some(leader) = self.leader.take() {
             leader.redirect_requests(context);
         }
     }
+
+    /// Handles the next of `events`. Returns the job that it needs, if any, and whether that is large.
+    fn handle_queued_event(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        event: GroupEvent,
+    ) -> Result<Option<(ShardWork, bool)>, FatalError> {
+        match event {
+            GroupEvent::StateLoaded { index, data, .. } => {
+                let snapshot = Snapshot::unpack(data)
+                    .map_err(|error| build_error(shard, index, error.to_string()))?;
+                context.replication.set_host_ready(shard.get_group(), false);
+                // Loading a byte takes about as long as copying a cell value.
+                let value_count = snapshot.count_bytes();
+                let (load, is_large) = (
+                    Arc::new(index),
+                    value_count >= context.config.min_state_job_value_count,
+                );
+                self.load = Some(load.clone());
+                return Ok(Some((ShardWork::Decode(load, snapshot, None), is_large)));
+            }
+            GroupEvent::Committed { id, data, .. } => {
+                let command: ShardCommand = postcard::from_bytes(&data)
+                    .map_err(|error| build_error(shard, id.index, error.to_string()))?;
+                let step_count = command.count_accounts() / STEP_ENTRY_COUNT;
+                (context.slices).charge_steps(RequestStep::UpdateRegistry, step_count);
+                let answers = self.state.apply_command(id, command);
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_commit(context, &self.state, id, answers);
+                }
+            }
+            GroupEvent::LeadershipAcquired { term, .. } => self.elected_term = Some(term),
+            GroupEvent::ReadReady { token, .. } => {
+                if let Some(leader) = &mut self.leader {
+                    leader.finish_reads(context, &self.state, token);
+                }
+            }
+            GroupEvent::SnapshotRequested { request } => {
+                let work = ShardWork::Encode(request, self.state.clone(), None);
+                let byte_count = self.state.count_entries() * ENTRY_BYTES;
+                return Ok(Some((
+                    work,
+                    byte_count >= context.config.min_snapshot_job_bytes,
+                )));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+}
+
+fn build_error(shard: ShardId, index: u64, cause: String) -> FatalError {
+    FatalError::InvalidShard {
+        shard,
+        index,
+        cause,
+    }
+}
+
+fn finish_job(
+    context: &mut Context,
+    replica: Option<&mut ShardReplica>,
+    mut job: ShardJob,
+    is_shutting_down: bool,
+) -> Result<(), FatalError> {
+    job.run();
+    match job.work {
+        ShardWork::Encode(request, _, Some(snapshot)) => {
+            context
+                .replication
+                .provide_snapshot(request, snapshot.pack().expect("resident"));
+        }
+        ShardWork::Decode(load, _, Some(result)) => {
+            if let Some(replica) = replica
+                && replica
+                    .load
+                    .take_if(|current| Arc::ptr_eq(current, &load))
+                    .is_some()
+            {
+                replica.state = result.map_err(|cause| build_error(job.shard, *load, cause))?;
+                // A shard needs nothing from the host.
+                (context.replication).set_host_ready(job.shard.get_group(), !is_shutting_down);
+            }
+        }
+        _ => unreachable!("the job has run"),
+    }
+    Ok(())
 }
 
 #[derive(Default)]
 pub(crate) struct ShardHost {
     replicas: BTreeMap<ShardId, ShardReplica>,
+    /// The jobs that the driver has not taken.
+    jobs: VecDeque<ShardJob>,
     is_shutting_down: bool,
 }
 
 /// Returns the snapshot from which each shard of a registry of `shard_count` shards starts.
 pub(crate) fn encode_empty_shard(shard_count: u32) -> Bytes {
-    ShardState::new(shard_count).encode_snapshot()
+    ShardState::new(shard_count).encode_snapshot().data
 }
 
 impl ShardHost {
@@ -50,50 +159,42 @@ impl ShardHost {
         context: &mut Context,
         shard: ShardId,
         event: GroupEvent,
-    ) -> Result<(), FatalError> {
-        let describe_error = |index| {
-            move |source| FatalError::InvalidShard {
-                shard,
-                index,
-                source,
-            }
-        };
-        if let GroupEvent::StateLoaded { index, data, .. } = event {
-            let replica = self.replicas.entry(shard).or_default();
-            replica.end_leadership(context);
-            replica.state = ShardState::decode_snapshot(&data).map_err(describe_error(index))?;
-            // A shard needs nothing from the host.
-            (context.replication).set_host_ready(shard.get_group(), !self.is_shutting_down);
-            return Ok(());
+    ) {
+        if let GroupEvent::StateLoaded { .. } = event {
+            self.replicas
+                .entry(shard)
+                .or_default()
+                .end_leadership(context);
         }
         let Some(replica) = self.replicas.get_mut(&shard) else {
-            return Ok(());
+            return;
         };
         match event {
-            GroupEvent::Committed { id, data, .. } => {
-                let command = postcard::from_bytes(&data).map_err(describe_error(id.index))?;
-                let answers = replica.state.apply_command(id, command);
-                if let Some(leader) = &mut replica.leader {
-                    leader.handle_commit(context, &replica.state, id, answers);
-                }
-            }
-            GroupEvent::LeadershipAcquired { term, .. } => replica.elected_term = Some(term),
             GroupEvent::LeadershipLost { .. } => replica.end_leadership(context),
-            GroupEvent::ReadReady { token, .. } => {
-                if let Some(leader) = &mut replica.leader {
-                    leader.finish_reads(context, &replica.state, token);
-                }
-            }
-            GroupEvent::SnapshotRequested { request } => {
-                (context.replication).provide_snapshot(request, replica.state.encode_snapshot());
-            }
             GroupEvent::ReplicaRemoved { .. } => {
                 replica.end_leadership(context);
                 self.replicas.remove(&shard);
             }
-            _ => {}
+            event => replica.events.push_back(event),
         }
-        Ok(())
+    }
+
+    pub(crate) fn poll_job(&mut self) -> Option<ShardJob> {
+        self.jobs.pop_front()
+    }
+
+    pub(crate) fn finish_job(
+        &mut self,
+        context: &mut Context,
+        job: ShardJob,
+    ) -> Result<(), FatalError> {
+        let replica = self.replicas.get_mut(&job.shard);
+        finish_job(context, replica, job, self.is_shutting_down)
+    }
+
+    /// Returns where a search for `account` may start, if this node has a replica of its `shard`.
+    pub(super) fn find_hint(&self, shard: ShardId, account: AccountId) -> Option<AccountPointer> {
+        self.replicas.get(&shard)?.state.find_hint(account)
     }
 
     pub(crate) fn handle_request(
@@ -130,9 +231,22 @@ impl ShardHost {
         }
     }
 
-    /// Begins leaderships and advances scans.
-    pub(crate) fn process(&mut self, context: &mut Context) {
+    /// Handles queued events, begins leaderships and advances scans.
+    pub(crate) fn process(&mut self, context: &mut Context) -> Result<(), FatalError> {
         for (&shard, replica) in &mut self.replicas {
+            while replica.load.is_none()
+                && let Some(event) = (context.slices)
+                    .poll_step(RequestStep::UpdateRegistry, || replica.events.pop_front())
+            {
+                match replica.handle_queued_event(context, shard, event)? {
+                    Some((work, false)) => {
+                        let job = ShardJob { shard, work };
+                        finish_job(context, Some(replica), job, self.is_shutting_down)?;
+                    }
+                    Some((work, true)) => self.jobs.push_back(ShardJob { shard, work }),
+                    None => {}
+                }
+            }
             if let Some(term) = replica.elected_term
                 && replica.leader.is_none()
                 && context.is_replicated(shard.get_group())
@@ -148,6 +262,7 @@ impl ShardHost {
                 leader.advance_scan(context, &replica.state);
             }
         }
+        Ok(())
     }
 
     pub(crate) fn get_next_timeout(&self, now: Duration) -> Option<Duration> {

@@ -92,7 +92,8 @@ fn entry_of_a_removed_region_without_a_known_heir_does_not_free_its_id() {
 #[test]
 fn shard_of_format_2_needs_one_rebuild() {
     // One complete shard without entries, whose reset is `LOG_ID`.
-    let mut state = ShardState::decode_snapshot(&[1, 1, 1, 1, 1, 0, 0, 0, 0, 0]).unwrap();
+    let data = bytes::Bytes::from_static(&[1, 1, 1, 1, 1, 0, 0, 0, 0, 0]);
+    let mut state = ShardState::decode_snapshot(data.into()).unwrap();
     assert_eq!((state.reset_id, state.is_complete), (Some(LOG_ID), true));
     assert_eq!(state.find_valid_reset(LOG_ID.term), None);
     for (command, expected) in [
@@ -100,7 +101,7 @@ fn shard_of_format_2_needs_one_rebuild() {
         (ShardCommand::Initialize, Some(LOG_ID)),
     ] {
         state.apply_command(LOG_ID, command);
-        state = ShardState::decode_snapshot(&state.encode_snapshot()).unwrap();
+        state = ShardState::decode_snapshot(state.encode_snapshot()).unwrap();
         assert_eq!(state.find_valid_reset(LOG_ID.term), expected);
     }
 }
@@ -115,7 +116,7 @@ fn grant_has_the_latest_marker_after_a_snapshot() {
     for marker in markers {
         state.apply_command(LOG_ID, ShardCommand::AdvanceMarker(marker));
     }
-    state = ShardState::decode_snapshot(&state.encode_snapshot()).unwrap();
+    state = ShardState::decode_snapshot(state.encode_snapshot()).unwrap();
     let grant = ShardAnswer::Granted(LOG_ID, 100, markers[0]);
     assert_eq!(claim_account(&mut state, AccountId(7)), Some(vec![grant]));
 }

@@ -14,7 +14,7 @@ use crate::error::FatalError;
 use crate::event::HostEventKind;
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
 use crate::region::apply_jobs::ApplyJob;
-use crate::region::background_job::{BackgroundJob, JobKind};
+use crate::region::background_job::{JobKind, RegionJob};
 use crate::region::failure::FailureHistory;
 use crate::region::replica::{OrderedInput, Replica};
 use crate::region::snapshot_jobs::SnapshotUse;
@@ -251,11 +251,7 @@ impl RegionHost {
         Ok(())
     }
 
-    pub fn finish_job(
-        &mut self,
-        context: &mut Context,
-        job: BackgroundJob,
-    ) -> Result<(), FatalError> {
+    pub fn finish_job(&mut self, context: &mut Context, job: RegionJob) -> Result<(), FatalError> {
         match job.0 {
             JobKind::Apply(job) => {
                 job.run();
@@ -279,11 +275,11 @@ impl RegionHost {
         Ok(())
     }
 
-    pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
+    pub fn poll_background_job(&mut self) -> Option<RegionJob> {
         let state_job = self.shared.state_jobs.poll_job().map(JobKind::State);
         let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
         let job = state_job.or_else(poll_snapshot_job);
-        (job.or_else(|| self.poll_apply_job().map(JobKind::Apply))).map(BackgroundJob)
+        (job.or_else(|| self.poll_apply_job().map(JobKind::Apply))).map(RegionJob)
     }
 
     fn poll_apply_job(&mut self) -> Option<ApplyJob> {
