@@ -4,45 +4,28 @@ use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
-use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
 use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
 use zinc_flux_ledger::KeySequence;
 
-use crate::completion::{Completion, Outcome};
-use crate::dispatcher::Dispatcher;
 use crate::error::{create_region_error, create_unknown_outcome};
-use crate::pending::{EncodedCommand, PendingCommand};
-use crate::submissions::SubmissionSender;
-use crate::{Client, ClientConfig, ClientError};
+use crate::pending::EncodedCommand;
+use crate::{Client, ClientError};
 
 /// Returns a new idempotency key, dated by the system clock.
 pub fn generate_command_key() -> CommandKey {
     CommandKey(uuid::Uuid::now_v7().as_u128())
 }
 
-/// The entrance to the dispatcher.
-pub(crate) struct CommandQueue {
-    submissions: SubmissionSender,
-    keys: Mutex<FxHashMap<u32, KeySequence>>,
-}
-
-impl CommandQueue {
-    pub fn new(config: &ClientConfig) -> Self {
-        Self {
-            submissions: SubmissionSender::new(config.max_pending_command_count),
-            keys: Mutex::default(),
-        }
-    }
-}
+/// The consecutive keys of each region.
+pub(crate) type KeySequences = Mutex<FxHashMap<u32, KeySequence>>;
 
 impl Client {
     /// Like [`generate_command_key`], for a command to `region`. These keys are consecutive, which
     /// makes them cheaper to generate, to look up and to store.
     pub fn generate_key(&self, region: u32) -> CommandKey {
         let unix_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let mut keys = self.command_queue.keys.lock();
+        let mut keys = self.keys.lock();
         (keys.entry(region).or_default())
             .generate_key(unix_time_ms, || uuid::Uuid::new_v4().as_u128())
     }
@@ -86,7 +69,10 @@ impl Client {
         let attempt = self.start_command(command, false)?;
         let result = timeout(self.transport.config.command_attempt_timeout, attempt).await;
         result.unwrap_or_else(|error| {
-            Err(create_unanswered_error(command.region, command.key, error))
+            Err(create_unknown_outcome(
+                command.key,
+                create_region_error(command.region, error),
+            ))
         })
     }
 
@@ -101,40 +87,9 @@ impl Client {
         &self,
         command: &Command,
         permits_retries: bool,
-    ) -> Result<impl Future<Output = Outcome> + use<>, ClientError> {
-        let (sender, receiver) = oneshot::channel();
-        let completion = || Completion::Single(sender);
-        self.queue_command(command, permits_retries, completion)?;
-        let (region, key) = (command.region, command.key);
-        Ok(async move {
-            // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
-            let outcome = unconstrained(receiver).await;
-            outcome.unwrap_or_else(|error| Err(create_unanswered_error(region, key, error)))
-        })
+    ) -> Result<impl Future<Output = Result<CommandResult, ClientError>> + use<>, ClientError> {
+        let encode = || EncodedCommand::new(command);
+        let outcome = (self.commands).submit_single(command.region, encode, permits_retries)?;
+        Ok(async { outcome.await?.into_command_result() })
     }
-
-    /// After an error, nothing is sent to the completion.
-    #[inline]
-    pub(crate) fn queue_command(
-        &self,
-        command: &Command,
-        permits_retries: bool,
-        create_completion: impl FnOnce() -> Completion,
-    ) -> Result<(), ClientError> {
-        let (submissions, region) = (&self.command_queue.submissions, command.region);
-        if submissions.is_refusing(region) {
-            return Err(ClientError::QueueFull);
-        }
-        let command = EncodedCommand::new(command)?;
-        let create_command = || PendingCommand::new(command, permits_retries, create_completion());
-        // There is no dispatcher before the first command, and after its runtime has ended.
-        if let Some(receiver) = submissions.push_command(region, create_command)? {
-            tokio::spawn(Dispatcher::run_dispatcher(self.transport.clone(), receiver));
-        }
-        Ok(())
-    }
-}
-
-fn create_unanswered_error(region: u32, key: CommandKey, cause: impl ToString) -> ClientError {
-    create_unknown_outcome(key, create_region_error(region, cause))
 }

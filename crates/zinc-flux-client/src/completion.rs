@@ -1,20 +1,46 @@
-//! Returns the outcome of a command to its caller.
+//! Returns the outcome of a command or a read to its caller.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use zinc_flux_api::CommandResult;
+use zinc_flux_prefetch::{prefetch_bytes, prefetch_struct};
 
 use crate::error::ClientError;
 
-pub(crate) type Outcome = Result<CommandResult, ClientError>;
+/// The header of a task, and a small future.
+const TYPICAL_TASK_BYTES: usize = 384;
+
+pub(crate) type Outcome = Result<Answer, ClientError>;
+
+/// The result of a successful command or read.
+#[derive(Clone)]
+pub(crate) enum Answer {
+    Applied(CommandResult),
+    /// The encoded value of a read, which its caller decodes.
+    Value(Bytes),
+    /// The read was not sent, because something on the way to the node refuses read streams.
+    NoStream,
+}
+
+impl Answer {
+    pub fn into_command_result(self) -> Result<CommandResult, ClientError> {
+        match self {
+            Self::Applied(result) => Ok(result),
+            _ => Err(ClientError::MalformedResponse(
+                "a command got the result of a read".into(),
+            )),
+        }
+    }
+}
 
 /// The receiver of one command's outcome.
 pub(crate) enum Completion {
-    Single(oneshot::Sender<Outcome>),
+    Single(Arc<Mutex<Slot>>),
     /// The outcome enters the queue together with this index.
     Queued(Arc<OutcomeQueue>, usize),
 }
@@ -23,15 +49,38 @@ impl Completion {
     /// Returns whether the caller has left.
     pub fn is_closed(&self) -> bool {
         match self {
-            Self::Single(sender) => sender.is_closed(),
+            Self::Single(slot) => Arc::strong_count(slot) == 1,
             Self::Queued(queue, _) => queue.is_closed.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Starts loading the caller's slot, which has left the cache during the round trip.
+    #[inline]
+    pub fn prefetch_slot(&self) {
+        if let Self::Single(slot) = self {
+            prefetch_struct(&**slot);
+        }
+    }
+
+    /// Starts loading the caller's task. It reads the slot.
+    #[inline]
+    pub fn prefetch_task(&self) {
+        if let Self::Single(slot) = self
+            && let Slot::Awaited(waker) = &*slot.lock()
+        {
+            prefetch_bytes(waker.data().addr(), TYPICAL_TASK_BYTES);
         }
     }
 
     #[inline]
     pub fn send_outcome(self, outcome: Outcome) {
         match self {
-            Self::Single(sender) => _ = sender.send(outcome),
+            Self::Single(slot) => {
+                let previous_slot = std::mem::replace(&mut *slot.lock(), Slot::Ready(outcome));
+                if let Slot::Awaited(waker) = previous_slot {
+                    waker.wake();
+                }
+            }
             Self::Queued(queue, index) => {
                 let mut state = queue.state.lock();
                 state.outcomes.push((index, outcome));
@@ -44,7 +93,41 @@ impl Completion {
     }
 }
 
-/// The outcomes that a pipeline has not yet received.
+#[derive(Default)]
+pub(crate) enum Slot {
+    #[default]
+    Empty,
+    Awaited(Waker),
+    Ready(Outcome),
+}
+
+/// The future of one outcome. It takes no task budget, because each poll of a `FuturesUnordered`
+/// would otherwise wake all its commands again.
+#[derive(Default)]
+pub(crate) struct SingleOutcome(Arc<Mutex<Slot>>);
+
+impl SingleOutcome {
+    pub fn create_completion(&self) -> Completion {
+        Completion::Single(self.0.clone())
+    }
+}
+
+impl Future for SingleOutcome {
+    type Output = Outcome;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        let mut slot = self.0.lock();
+        *slot = match std::mem::take(&mut *slot) {
+            Slot::Ready(outcome) => return Poll::Ready(outcome),
+            Slot::Awaited(waker) if waker.will_wake(context.waker()) => Slot::Awaited(waker),
+            _ => Slot::Awaited(context.waker().clone()),
+        };
+        Poll::Pending
+    }
+}
+
+/// The outcomes that a group has not yet received.
 #[derive(Default)]
 pub(crate) struct OutcomeQueue {
     state: Mutex<QueueState>,

@@ -1,4 +1,5 @@
-//! Carries commands to one node: on a command stream, or in batches if a proxy refuses the upgrade.
+//! Carries commands or reads to one node on a stream. If a proxy refuses the upgrade, it posts
+//! commands in batches, and returns reads to their callers.
 //!
 //! Invariant: commands are numbered in the order in which they are passed in, and every one gets a
 //! result unless the connection reports that it is closed.
@@ -8,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -19,7 +20,7 @@ use zinc_flux_api::{
     BatchResponse, BatchResult, COMMAND_STREAM_PATH, Command, LeaderHint, StreamReply, binary,
 };
 
-use crate::completion::Outcome;
+use crate::completion::{Answer, Outcome};
 use crate::error::{ClientError, create_region_error};
 use crate::pending::MAX_COMMAND_BYTES;
 use crate::routes::NodeUrl;
@@ -91,10 +92,18 @@ struct Attempt {
 /// Commands, each with its number on the connection.
 type IndexedCommands = Vec<(u64, Attempt)>;
 
+#[derive(Clone, Copy)]
+pub(crate) enum StreamKind {
+    Commands,
+    Reads,
+}
+
 pub(crate) enum ConnectionEvent {
     /// The node has answered the upgrade or a ping.
     Alive,
     Results(Vec<u64>, Outcome),
+    /// The results of reads, each with its number.
+    Values(Vec<(u64, Bytes)>),
     Leader(LeaderHint),
     Closed(ClientError),
 }
@@ -102,6 +111,7 @@ pub(crate) enum ConnectionEvent {
 /// The end of a connection that its task holds.
 pub(crate) struct Connection {
     pub id: u64,
+    pub kind: StreamKind,
     pub url: NodeUrl,
     pub transport: Arc<Transport>,
     pub events: UnboundedSender<(u64, ConnectionEvent)>,
@@ -121,8 +131,11 @@ impl Connection {
 
     /// Returns `None` if something between the client and the node does not support the upgrade.
     async fn open_stream(&self) -> Result<Option<Response>, ClientError> {
-        let request =
-            ApiRequest::new(Method::GET, COMMAND_STREAM_PATH).with_upgrade(binary::PROTOCOL);
+        let (path, protocol) = match self.kind {
+            StreamKind::Commands => (COMMAND_STREAM_PATH, binary::PROTOCOL),
+            StreamKind::Reads => (binary::READ_STREAM_PATH, binary::READ_PROTOCOL),
+        };
+        let request = ApiRequest::new(Method::GET, path).with_upgrade(protocol);
         let response = (self.transport.send_unmonitored(&self.url, &request).await)
             .map_err(|error| create_transport_error(&self.url, &*error))?;
         match response.status() {
@@ -150,7 +163,10 @@ impl Connection {
         let response = self.open_stream().await?;
         self.send_event(ConnectionEvent::Alive);
         let Some(response) = response else {
-            return Ok(self.post_batches(messages).await);
+            return Ok(match self.kind {
+                StreamKind::Commands => self.post_batches(messages).await,
+                StreamKind::Reads => self.return_reads(messages).await,
+            });
         };
         let world_change = self.transport.world_pin.wait_for_change(response.headers());
         let stream = (response.upgrade().await)
@@ -200,21 +216,53 @@ impl Connection {
             let byte_count = (reader.read_buf(&mut bytes).await)
                 .map_err(|error| create_transport_error(&self.url, &error))?;
             if byte_count == 0 {
-                let error = std::io::Error::other("the node closed the command stream");
+                let error = std::io::Error::other("the node closed the stream");
                 return Err(create_transport_error(&self.url, &error));
             }
-            while let Some(body) = binary::find_body(&bytes) {
-                let reply = binary::decode_reply(body)
-                    .map_err(|error| ClientError::MalformedResponse(error.to_string()))?;
-                bytes.advance(binary::LENGTH_BYTES + body.len());
-                self.report_reply(reply);
+            let mut length = 0;
+            while let Some(body) = binary::find_body(&bytes[length..]) {
+                length += binary::LENGTH_BYTES + body.len();
+            }
+            self.report_replies(&bytes.split_to(length).freeze())?;
+        }
+    }
+
+    fn report_replies(&self, messages: &Bytes) -> Result<(), ClientError> {
+        let (mut rest, mut values) = (&messages[..], Vec::new());
+        while let Some(body) = binary::find_body(rest) {
+            rest = &rest[binary::LENGTH_BYTES + body.len()..];
+            if let (StreamKind::Reads, Some((index, value))) =
+                (self.kind, binary::split_value_reply(body))
+            {
+                values.push((index, messages.slice_ref(value)));
+            } else {
+                let reply = binary::decode_reply(body);
+                self.report_reply(
+                    reply.map_err(|error| ClientError::MalformedResponse(error.to_string()))?,
+                );
+            }
+        }
+        if !values.is_empty() {
+            self.send_event(ConnectionEvent::Values(values));
+        }
+        Ok(())
+    }
+
+    async fn return_reads(&self, mut messages: UnboundedReceiver<Messages>) -> Infallible {
+        let mut indexes = 0..;
+        loop {
+            for group in receive_messages(&mut messages).await {
+                let indexes = indexes.by_ref().take(group.deadlines.len()).collect();
+                self.send_event(ConnectionEvent::Results(indexes, Ok(Answer::NoStream)));
             }
         }
     }
 
     fn report_reply(&self, reply: StreamReply) {
         self.send_event(match (reply.applied, reply.problem, reply.leader) {
-            (Some(result), ..) => ConnectionEvent::Results(reply.indexes, Ok(result)),
+            (Some(result), ..) => {
+                ConnectionEvent::Results(reply.indexes, Ok(Answer::Applied(result)))
+            }
             (_, Some(problem), _) => {
                 ConnectionEvent::Results(reply.indexes, Err(ClientError::Problem(problem)))
             }
@@ -326,7 +374,7 @@ impl Connection {
             Ok(BatchResponse { results }) if results.len() == batch.indexes.len() => {
                 for (index, result) in batch.indexes.into_iter().zip(results) {
                     let result = match result {
-                        BatchResult::Applied(result) => Ok(result),
+                        BatchResult::Applied(result) => Ok(Answer::Applied(result)),
                         BatchResult::Problem(problem) => Err(ClientError::Problem(problem)),
                     };
                     self.send_event(ConnectionEvent::Results(vec![index], result));

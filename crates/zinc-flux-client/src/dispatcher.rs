@@ -1,5 +1,7 @@
 //! The task that passes commands and replies between the callers, the regions and the connections.
 //!
+//! A client has one for its commands, and one for its reads.
+//!
 //! Invariant: the work of a step depends on its submissions, replies and due retries, and not on the
 //! number of pending commands.
 
@@ -13,7 +15,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use zinc_flux_api::LeaderHint;
 
-use crate::connection::ConnectionEvent;
+use crate::completion::Answer;
+use crate::connection::{ConnectionEvent, StreamKind};
 use crate::pending::PendingCommand;
 use crate::pool::{CommandId, Pool};
 use crate::region::{Region, Retry, SharedResult, Step};
@@ -47,12 +50,16 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     /// Serves `submissions` until its sender is dropped.
-    pub async fn run_dispatcher(transport: Arc<Transport>, submissions: SubmissionReceiver) {
+    pub async fn run_dispatcher(
+        kind: StreamKind,
+        transport: Arc<Transport>,
+        submissions: SubmissionReceiver,
+    ) {
         let (now, (event_sender, mut events)) = (Instant::now(), mpsc::unbounded_channel());
         let mut dispatcher = Self {
             step: Step {
                 now,
-                pool: Pool::new(transport.clone(), event_sender),
+                pool: Pool::new(kind, transport.clone(), event_sender),
                 finished_commands: Vec::new(),
             },
             transport,
@@ -170,6 +177,13 @@ impl Dispatcher {
                 for index in indexes {
                     if let Some(id) = self.step.pool.take_command_id(stream_id, index) {
                         self.finish_attempt(id, (stream_id, &url), &result);
+                    }
+                }
+            }
+            ConnectionEvent::Values(values) => {
+                for (index, value) in values {
+                    if let Some(id) = self.step.pool.take_command_id(stream_id, index) {
+                        self.finish_attempt(id, (stream_id, &url), &Ok(Answer::Value(value)));
                     }
                 }
             }

@@ -4,6 +4,7 @@
 //! retries with the same key, so that a command takes effect at most once.
 //! Start with [`Client::new`] and [`Client::execute_operations`].
 
+mod account_reads;
 mod admin;
 mod commands;
 mod completion;
@@ -21,6 +22,7 @@ mod routes;
 mod serial_map;
 mod status;
 mod submissions;
+mod submitter;
 mod topology;
 mod transport;
 mod window;
@@ -29,25 +31,32 @@ use std::sync::Arc;
 
 pub use commands::generate_command_key;
 pub use config::ClientConfig;
+use connection::StreamKind;
 pub use error::ClientError;
 pub use pipeline::Pipeline;
 pub use reads::ChangeStream;
 pub use status::NodeReachability;
+use submitter::Submitter;
 pub use zinc_flux_api as api;
 
 /// A client of one cluster. Clones share connections and routes.
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<transport::Transport>,
-    command_queue: Arc<commands::CommandQueue>,
+    keys: Arc<commands::KeySequences>,
+    commands: Arc<Submitter>,
+    reads: Arc<Submitter>,
 }
 
 impl Client {
     /// Validates `config`. It connects at the first request.
     pub fn new(config: ClientConfig) -> Result<Self, ClientError> {
+        let transport = Arc::new(transport::Transport::new(config)?);
         Ok(Self {
-            command_queue: Arc::new(commands::CommandQueue::new(&config)),
-            transport: Arc::new(transport::Transport::new(config)?),
+            keys: Arc::default(),
+            commands: Arc::new(Submitter::new(StreamKind::Commands, transport.clone())),
+            reads: Arc::new(Submitter::new(StreamKind::Reads, transport.clone())),
+            transport,
         })
     }
 }

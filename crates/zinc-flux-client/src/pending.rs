@@ -1,4 +1,4 @@
-//! A command from its submission to its outcome.
+//! A command from its submission to its outcome. A read is handled as a command without effect.
 //!
 //! Invariant: every attempt has the same key and region, and a failure is reported as definite only
 //! if no attempt can have taken effect.
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::time::Instant;
+use zinc_flux_api::binary::{MAX_READ_BYTES, ReadTarget};
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{Command, CommandKey, binary};
 
@@ -31,8 +32,32 @@ thread_local! {
 
 pub(crate) struct EncodedCommand {
     pub region: u32,
-    pub get_count: u32,
-    pub message: SmallVec<[u8; INLINE_MESSAGE_BYTES]>,
+    pub get_count: u16,
+    is_read: bool,
+    pub message: Message,
+}
+
+type Message = SmallVec<[u8; INLINE_MESSAGE_BYTES]>;
+
+#[inline]
+fn build_message(
+    max_bytes: usize,
+    encode: impl FnOnce(&mut Vec<u8>),
+) -> Result<Message, ClientError> {
+    ENCODING_BUFFER.with_borrow_mut(|buffer| {
+        buffer.clear();
+        encode(buffer);
+        if buffer.len() <= INLINE_MESSAGE_BYTES {
+            return Ok(SmallVec::from_slice(buffer));
+        }
+        match std::mem::take(buffer) {
+            message if message.len() <= max_bytes => Ok(SmallVec::from_vec(message)),
+            message => Err(ClientError::Invalid(format!(
+                "the request has {} bytes; the limit is {max_bytes}",
+                message.len()
+            ))),
+        }
+    })
 }
 
 impl EncodedCommand {
@@ -42,25 +67,34 @@ impl EncodedCommand {
         if uuid::Uuid::from_u128(key.0).get_version_num() != 7 {
             return Err(ClientError::Invalid(format!("key {key} is not a UUIDv7")));
         }
-        let message = ENCODING_BUFFER.with_borrow_mut(|buffer| {
-            buffer.clear();
-            binary::encode_command(command, buffer);
-            match buffer.len() <= INLINE_MESSAGE_BYTES {
-                true => SmallVec::from_slice(buffer),
-                false => SmallVec::from_vec(std::mem::take(buffer)),
-            }
-        });
-        if message.len() > MAX_COMMAND_BYTES {
-            return Err(ClientError::Invalid(format!(
-                "the command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
-                message.len()
-            )));
-        }
         Ok(Self {
             region: command.region,
-            get_count: command.count_gets() as u32,
-            message,
+            get_count: command.count_gets().try_into().unwrap_or(u16::MAX),
+            is_read: false,
+            message: build_message(MAX_COMMAND_BYTES, |buffer| {
+                binary::encode_command(command, buffer)
+            })?,
         })
+    }
+
+    #[inline]
+    pub fn from_read(region: u32, target: &ReadTarget) -> Result<Self, ClientError> {
+        Ok(Self {
+            region,
+            get_count: 0,
+            is_read: true,
+            message: build_message(MAX_READ_BYTES, |buffer| {
+                binary::encode_read(region, target, buffer)
+            })?,
+        })
+    }
+
+    /// Returns the error for the case that an attempt may have executed.
+    fn create_unknown_outcome(&self, cause: ClientError) -> ClientError {
+        match self.is_read {
+            true => cause,
+            false => create_unknown_outcome(self.get_key(), cause),
+        }
     }
 
     fn get_key(&self) -> CommandKey {
@@ -97,7 +131,7 @@ impl Drop for PendingCommand {
     fn drop(&mut self) {
         if let Some(completion) = self.completion.take() {
             let cause = create_region_error(self.get_region(), "the client's runtime has ended");
-            completion.send_outcome(Err(create_unknown_outcome(self.command.get_key(), cause)));
+            completion.send_outcome(Err(self.command.create_unknown_outcome(cause)));
         }
     }
 }
@@ -148,7 +182,7 @@ impl PendingCommand {
         self.has_caller_left()
             || self.retry_deadline.is_some_and(|deadline| now >= deadline)
             || (is_region_overloaded
-                && !self.may_have_executed
+                && (self.command.is_read || !self.may_have_executed)
                 && (self.start_time).is_some_and(|time| now >= time + MAX_OVERLOAD_WAIT))
     }
 
@@ -187,7 +221,7 @@ impl PendingCommand {
     pub fn finish_with_failure(mut self) -> FinishedCommand {
         let cause = (self.latest_error.take()).map_or(ClientError::QueueFull, Arc::unwrap_or_clone);
         let error = match self.may_have_executed {
-            true => create_unknown_outcome(self.command.get_key(), cause),
+            true => self.command.create_unknown_outcome(cause),
             false => cause,
         };
         self.finish_with_outcome(Err(error))

@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 
-use crate::connection::{Connection, ConnectionEvent, Messages};
+use crate::connection::{Connection, ConnectionEvent, Messages, StreamKind};
 use crate::pending::PendingCommand;
 use crate::routes::NodeUrl;
 use crate::serial_map::SerialMap;
@@ -55,6 +55,7 @@ impl Drop for Stream {
 }
 
 pub(super) struct Pool {
+    kind: StreamKind,
     transport: Arc<Transport>,
     events: UnboundedSender<(u64, ConnectionEvent)>,
     streams: FxHashMap<u64, Stream>,
@@ -68,8 +69,13 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new(transport: Arc<Transport>, events: UnboundedSender<(u64, ConnectionEvent)>) -> Self {
+    pub fn new(
+        kind: StreamKind,
+        transport: Arc<Transport>,
+        events: UnboundedSender<(u64, ConnectionEvent)>,
+    ) -> Self {
         Self {
+            kind,
             transport,
             events,
             streams: FxHashMap::default(),
@@ -120,6 +126,7 @@ impl Pool {
         let (sender, receiver) = mpsc::unbounded_channel();
         let connection = Connection {
             id: self.last_id,
+            kind: self.kind,
             url: url.clone(),
             transport: self.transport.clone(),
             events: self.events.clone(),

@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
 use zinc_flux_api::{
     Account, Audit, AuditList, AuditRequest, CellQuery, CellRange, ChangeQuery, ChangeSet,
-    FeedPage, FeedQuery, RegionCut, StateEntry, World,
+    FeedPage, FeedQuery, RegionCut, World,
 };
 
 use crate::routes::NodeUrl;
@@ -25,17 +25,6 @@ impl Client {
     pub async fn get_world(&self) -> Result<World, ClientError> {
         self.transport
             .fetch_json(ApiRequest::new(Method::GET, "/v1/world"))
-            .await
-    }
-
-    /// Reads `account` linearizably. Status 404 means that `region` does not hold it.
-    pub async fn get_account(&self, region: u32, account: u64) -> Result<Account, ClientError> {
-        self.transport
-            .fetch_json(ApiRequest::for_region(
-                Method::GET,
-                region,
-                &format!("accounts/{account}"),
-            ))
             .await
     }
 
@@ -60,15 +49,6 @@ impl Client {
     ) -> Result<CellRange, ClientError> {
         self.transport
             .fetch_json(ApiRequest::for_region(Method::GET, region, "cells").with_query(query))
-            .await
-    }
-
-    /// Reads an entry of the region's own application state. Status 404 means that it is absent.
-    pub async fn read_state(&self, region: u32, key: &str) -> Result<StateEntry, ClientError> {
-        self.transport
-            .fetch_json(
-                ApiRequest::for_region(Method::GET, region, "state").with_query([("key", key)]),
-            )
             .await
     }
 

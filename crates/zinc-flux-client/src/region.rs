@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use zinc_flux_api::{CommandResult, Problem};
+use zinc_flux_api::Problem;
 
+use crate::completion::Answer;
 use crate::error::ClientError;
 use crate::pending::{FinishedCommand, PendingCommand};
 use crate::pool::{MIN_SILENCE, Pool};
@@ -34,7 +35,7 @@ const DEFAULT_REFUSAL_DELAY: Duration = Duration::from_millis(25);
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 
 /// The result of the attempts that one reply answers.
-pub(crate) type SharedResult = Result<CommandResult, Arc<ClientError>>;
+pub(crate) type SharedResult = Result<Answer, Arc<ClientError>>;
 
 struct SentCommand {
     command: PendingCommand,

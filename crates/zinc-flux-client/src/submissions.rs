@@ -11,11 +11,13 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::completion::Completion;
 use crate::error::ClientError;
 use crate::pending::{FinishedCommand, PendingCommand};
 
 /// Beyond the limit, a region may still hold the limit divided by this.
 const RESERVE_DIVISOR: u64 = 64;
+const PREFETCH_DISTANCE: usize = 8;
 const NO_REGION: u64 = u64::MAX;
 
 #[derive(Default)]
@@ -128,7 +130,16 @@ impl SubmissionReceiver {
             state.total_count -= run.len() as u64;
             *state.counts_by_region.entry(run[0].region).or_default() -= run.len() as u64;
         }
-        for command in commands.drain(..) {
+        let mut commands = commands.drain(..);
+        while let Some(command) = commands.next() {
+            let get_completion = |index| {
+                commands
+                    .as_slice()
+                    .get(index)
+                    .map(|next: &FinishedCommand| &next.completion)
+            };
+            get_completion(2 * PREFETCH_DISTANCE).map(Completion::prefetch_slot);
+            get_completion(PREFETCH_DISTANCE).map(Completion::prefetch_task);
             command.completion.send_outcome(command.outcome);
         }
     }
@@ -146,11 +157,10 @@ impl Drop for SubmissionReceiver {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::oneshot;
     use zinc_flux_api::{Command, CommandKey};
 
     use super::*;
-    use crate::completion::Completion;
+    use crate::completion::SingleOutcome;
     use crate::pending::EncodedCommand;
 
     fn push_command(
@@ -164,7 +174,7 @@ mod tests {
             operations,
         })
         .unwrap();
-        let completion = Completion::Single(oneshot::channel().0);
+        let completion = SingleOutcome::default().create_completion();
         sender.push_command(region, || PendingCommand::new(command, true, completion))
     }
 

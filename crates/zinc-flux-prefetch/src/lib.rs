@@ -54,8 +54,9 @@ pub fn prefetch_slice<T>(items: &[T]) {
     prefetch_bytes(items.as_ptr().addr(), size_of_val(items));
 }
 
+/// Starts loading `byte_count` bytes at the address `start`, which need not be valid.
 #[inline(always)]
-fn prefetch_bytes(start: usize, byte_count: usize) {
+pub fn prefetch_bytes(start: usize, byte_count: usize) {
     let byte_count = byte_count.min(MAX_PREFETCH_BYTES);
     // An empty vector has an unmapped address, whose page table walk is never cached.
     let misalignment = start % CACHE_LINE_BYTES * usize::from(byte_count > 0);

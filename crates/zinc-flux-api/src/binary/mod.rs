@@ -7,12 +7,17 @@
 mod command;
 mod field;
 mod flat;
+mod read;
 mod reply;
 #[cfg(test)]
 mod tests;
 
 pub use command::{decode_command, encode_command, read_command_region};
 pub use flat::decode_flat_command;
+pub use read::{
+    MAX_READ_BYTES, READ_PROTOCOL, READ_STREAM_PATH, ReadTarget, decode_account, decode_entry,
+    decode_read, encode_account_reply, encode_entry_reply, encode_read, split_value_reply,
+};
 pub use reply::{decode_reply, encode_reply};
 
 /// The value of the `Upgrade` header.

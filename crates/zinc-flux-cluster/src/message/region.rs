@@ -16,6 +16,7 @@ use zinc_flux_ledger::{
     RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
 };
 
+use super::read_batch::{Read, ReadResult};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
 use crate::admission::{DELIVERY_COST, REQUEST_COST, estimate_batch_cost};
@@ -111,6 +112,9 @@ pub enum RegionRequest {
     /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats.
     /// The key is retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
+    /// Returns `Reads`, for the first reads: at least one, and fewer than all if they are many or
+    /// their results are large. They are linearizable, and see the same state.
+    ReadBatch(Vec<Read>),
     /// Like `ExecuteCommands`, which the node converts to this form under its lock.
     ExecuteBatch(Arc<CommandBatch>),
 }
@@ -306,6 +310,8 @@ pub enum RegionResponse {
     /// The heir has not inherited the region, and ignores `Inherit` up to this step index.
     #[doc(hidden)]
     InheritanceExcluded(u32),
+    /// One result for each of the first reads of a batch, in order.
+    Reads(Vec<ReadResult>),
 }
 
 /// The committed values of consecutive cells.

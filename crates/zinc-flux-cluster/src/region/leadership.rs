@@ -403,6 +403,7 @@ impl Leadership {
             }
             Public(
                 RegionRequest::ReadAccount(_)
+                | RegionRequest::ReadBatch(_)
                 | RegionRequest::ReadChanges { .. }
                 | RegionRequest::ReadCells { .. }
                 | RegionRequest::ReadCut { .. }

@@ -3,6 +3,8 @@
 //! Invariant: a response that no record backs is sent only after a quorum has confirmed the
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
+mod batch;
+
 use std::collections::VecDeque;
 
 use zinc_flux_ledger::{
@@ -42,8 +44,13 @@ impl ReadQueue {
         context: &mut Context,
         group: GroupId,
         reply_to: ReplyTo,
-        response: DeferredResponse,
+        mut response: DeferredResponse,
     ) {
+        if let DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadBatch(reads))) =
+            &mut response
+        {
+            reads.truncate(batch::compute_read_limit(self.reads.len()));
+        }
         self.last_token += 1;
         match (context.replication).request_read_index(group, self.last_token) {
             Ok(()) => self.reads.push_back((self.last_token, reply_to, response)),
@@ -108,6 +115,9 @@ pub(super) fn evaluate_read(
             row_length,
             resolution,
         } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
+        RegionRequest::ReadBatch(reads) => {
+            RegionResponse::Reads(batch::evaluate_batch(state, &reads))
+        }
         RegionRequest::ReadState(key) => {
             RegionResponse::State(state.get_application_state().get(&key).cloned())
         }

@@ -26,16 +26,27 @@ pub(super) struct ConnectionTable {
 pub(super) struct Connection {
     table: Arc<ConnectionTable>,
     id: u64,
-    /// The caller whose request has turned the connection into a command stream.
-    upgrade: Arc<OnceLock<(Session, StreamEncoding)>>,
+    /// The caller whose request has turned the connection into a stream.
+    upgrade: Arc<OnceLock<(Session, StreamKind)>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum StreamKind {
+    Commands(StreamEncoding),
+    Reads,
 }
 
 impl Connection {
     pub fn request_upgrade(&self, session: Session, encoding: StreamEncoding) {
-        self.upgrade.get_or_init(|| (session, encoding));
+        self.upgrade
+            .get_or_init(|| (session, StreamKind::Commands(encoding)));
     }
 
-    pub fn get_upgrade(&self) -> Option<(Session, StreamEncoding)> {
+    pub fn request_read_stream(&self, session: Session) {
+        self.upgrade.get_or_init(|| (session, StreamKind::Reads));
+    }
+
+    pub fn get_upgrade(&self) -> Option<(Session, StreamKind)> {
         self.upgrade.get().cloned()
     }
 

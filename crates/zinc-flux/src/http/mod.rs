@@ -4,6 +4,7 @@
 //! Invariant: clients never block a tick or grow memory without bound. The server has its own
 //! threads, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
 
+mod accounts;
 mod admission;
 mod buffer_quota;
 mod connections;
@@ -12,6 +13,7 @@ mod endpoints;
 mod limits;
 mod operations;
 mod problem;
+mod read_stream;
 mod registry;
 mod request_metrics;
 mod router;

@@ -12,6 +12,7 @@ use super::problem::ApiError;
 
 pub struct HttpMetrics {
     pub refused_connections: Counter,
+    pub stream_reads: Counter,
     responses: Family<[(&'static str, u16); 1], Counter>,
     durations: Histogram,
 }
@@ -20,6 +21,7 @@ impl Default for HttpMetrics {
     fn default() -> Self {
         Self {
             refused_connections: Counter::default(),
+            stream_reads: Counter::default(),
             responses: Family::default(),
             durations: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
         }
@@ -34,7 +36,7 @@ impl HttpMetrics {
         self.durations.observe(duration.as_secs_f64());
     }
 
-    /// Counts the 429 or 503 of commands in a batch or a stream, which have no response of their own.
+    /// Counts the 429 or 503 of commands or reads in a batch or a stream, which have no response of their own.
     pub(super) fn record_command_errors(&self, error: &ApiError, command_count: usize) {
         if error.0.is_retryable() {
             (self.responses.get_or_create(&[("status", error.0.status)]))
@@ -45,13 +47,18 @@ impl HttpMetrics {
     pub fn register_metrics(&self, registry: &mut Registry) {
         registry.register(
             "http_responses",
-            "HTTP responses, and commands of batches and streams that got 429 or 503",
+            "HTTP responses, and commands and reads of batches and streams that got 429 or 503",
             self.responses.clone(),
         );
         registry.register(
             "http_request_duration_seconds",
             "Time until the response headers",
             self.durations.clone(),
+        );
+        registry.register(
+            "http_stream_reads",
+            "Reads that read streams have admitted",
+            self.stream_reads.clone(),
         );
         registry.register(
             "http_refused_connections",

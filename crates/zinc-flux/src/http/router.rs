@@ -91,6 +91,7 @@ fn list_read_endpoints() -> Endpoints {
         .routes(routes!(reads::locate_account))
         .routes(routes!(reads::read_cells))
         .routes(routes!(reads::read_state))
+        .routes(routes!(reads::open_read_stream))
         .routes(routes!(map::sample_map))
         .routes(routes!(changes::read_feed))
         .routes(routes!(changes::stream_changes))

@@ -21,7 +21,8 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use super::connections::{Connection, ConnectionTable};
+use super::connections::{Connection, ConnectionTable, StreamKind};
+use super::read_stream::serve_read_stream;
 use super::router::build_router;
 use super::session::{ServerState, Session};
 use super::stream::{ClientSocket, CommandStreams, StreamEncoding};
@@ -197,8 +198,14 @@ impl Acceptor {
             .serve_connection(TokioIo::new(&mut stream), service);
         (&mut http).await.map_err(io::Error::other)?;
         let input = http.into_parts().read_buf;
-        if let Some((session, encoding)) = connection.get_upgrade() {
-            return Ok(Some((session, encoding, input.into())));
+        match connection.get_upgrade() {
+            Some((session, StreamKind::Commands(encoding))) => {
+                return Ok(Some((session, encoding, input.into())));
+            }
+            Some((session, StreamKind::Reads)) => {
+                Box::pin(serve_read_stream(&mut stream, session, &input)).await?;
+            }
+            None => {}
         }
         // Closing with unread input resets the connection, and the client would lose a refusal.
         timeout(

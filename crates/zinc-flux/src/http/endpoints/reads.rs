@@ -1,20 +1,22 @@
 //! Linearizable reads of accounts, cells and application state.
 
-use std::collections::BTreeMap;
-
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, UPGRADE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zinc_flux_api::{
-    Account, AccountKey, Amount, CellQuery, CellRange, MadeOffer, Offer, StateEntry, StateValue,
-};
-use zinc_flux_cluster::{AccountLocation, RegionRequest, RegionResponse, Request, Response};
-use zinc_flux_ledger::{AccountId, AccountLookup, ApplicationState, Refusal, RegionId};
+use zinc_flux_api::binary::READ_PROTOCOL;
+use zinc_flux_api::{Account, AccountKey, Amount, CellQuery, CellRange, StateEntry};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_ledger::{AccountId, RegionId};
 
-use super::{ApiError, ApiResult, JsonResult, Registry, Session, expect_response};
-use crate::http::operations::{encode_amounts, encode_selectors};
+use super::{ApiError, JsonResult, Registry, Session, expect_response};
+use crate::http::accounts::{
+    create_absent_entry_error, encode_account, encode_entry, read_account, read_account_entry,
+};
+use crate::http::connections::Connection;
 
 /// Reads an account. Status 404 means that the region does not hold it; if it exists, `to_region`
 /// names its region or the destination of its parcel.
@@ -22,32 +24,12 @@ use crate::http::operations::{encode_amounts, encode_selectors};
     params(("region" = u32, Path), ("account" = AccountKey, Path)),
     responses((status = OK, body = Account)))]
 pub async fn get_account(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
     Path((region, account)): Path<(u32, AccountKey)>,
 ) -> JsonResult<Account> {
-    let account = AccountId(account.0);
-    let response = session
-        .call_region(region, RegionRequest::ReadAccount(account))
-        .await?;
-    expect_response!(RegionResponse::Account(lookup) = response);
-    let refusal = match lookup {
-        AccountLookup::Present(account) => {
-            let location = AccountLocation {
-                region: RegionId(region),
-                in_transit_to: None,
-                account,
-            };
-            return encode_account(session, location).await;
-        }
-        AccountLookup::InTransit { to_region, .. } | AccountLookup::Moved { to_region } => {
-            Refusal::AccountMoved { account, to_region }
-        }
-        AccountLookup::Unknown => Refusal::AccountNotFound { account },
-    };
-    Err(ApiError::from_refusal(
-        StatusCode::NOT_FOUND,
-        &refusal,
-        None,
+    let account = read_account(&session, region, account).await?;
+    Ok(Json(
+        encode_account(&mut session, region, None, &account).await?,
     ))
 }
 
@@ -62,7 +44,7 @@ pub struct LocationQuery {
 #[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = AccountKey, Path), LocationQuery),
     responses((status = OK, body = Account)))]
 pub async fn locate_account(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
     Path(account): Path<AccountKey>,
     Query(query): Query<LocationQuery>,
 ) -> JsonResult<Account> {
@@ -79,47 +61,11 @@ pub async fn locate_account(
             format!("no region holds account {account}"),
         )
     };
-    encode_account(session, location.ok_or_else(create_error)?).await
-}
-
-async fn encode_account(mut session: Session, location: AccountLocation) -> JsonResult<Account> {
-    let encode = |registry: Registry<'_>| encode_location(registry, &location);
-    Ok(Json(session.translate_quantities(encode).await?))
-}
-
-fn encode_location(registry: Registry<'_>, location: &AccountLocation) -> ApiResult<Account> {
-    let account = &location.account;
-    let offers = (account.offers.get_received().iter()).map(|((from_account, id), offer)| {
-        Ok(Offer {
-            offer: id.0.into(),
-            from_account: from_account.0.into(),
-            give: encode_amounts(registry, &offer.give.amounts)?,
-            take: encode_amounts(registry, &offer.take.amounts)?,
-            give_entries: encode_state(&offer.give.entries),
-            take_entries: encode_selectors(&offer.take),
-            expiry_unix_ms: offer.expiry_unix_ms,
-        })
-    });
-    let made_offers = (account.offers.get_made().iter()).map(|(id, offer)| MadeOffer {
-        offer: id.0.into(),
-        to_account: offer.to_account.0.into(),
-        is_cancelling: offer.is_cancelling,
-    });
-    Ok(Account {
-        region: location.region.0,
-        in_transit_to: location.in_transit_to.map(|region| region.0),
-        balances: encode_amounts(registry, &account.balances)?.0,
-        state: encode_state(&account.state),
-        offers: offers.collect::<ApiResult<_>>()?,
-        made_offers: made_offers.collect(),
-    })
-}
-
-fn encode_state(state: &ApplicationState) -> BTreeMap<String, StateEntry> {
-    (state
-        .iter()
-        .map(|(key, entry)| (key.clone(), encode_entry(entry.clone()))))
-    .collect()
+    let location = location.ok_or_else(create_error)?;
+    let (region, in_transit_to) = (location.region.0, location.in_transit_to);
+    Ok(Json(
+        encode_account(&mut session, region, in_transit_to, &location.account).await?,
+    ))
 }
 
 /// Reads the committed values of consecutive cells.
@@ -159,9 +105,12 @@ pub async fn read_cells(
 pub struct StateQuery {
     /// The entry's key.
     key: String,
+    /// The account that has the entry. The default is the region itself.
+    account: Option<AccountKey>,
 }
 
-/// Reads an entry of the region's own application state.
+/// Reads an entry of application state. If the region does not hold the account, the 404 is that of
+/// reading the account.
 #[utoipa::path(get, path = "/v1/regions/{region}/state", params(StateQuery),
     responses((status = OK, body = StateEntry)))]
 pub async fn read_state(
@@ -169,23 +118,39 @@ pub async fn read_state(
     Path(region): Path<u32>,
     Query(query): Query<StateQuery>,
 ) -> JsonResult<StateEntry> {
-    let response = session
-        .call_region(region, RegionRequest::ReadState(query.key.clone()))
-        .await?;
-    expect_response!(RegionResponse::State(entry) = response);
-    let create_error = || {
-        ApiError::new(
-            StatusCode::NOT_FOUND,
-            "not_found",
-            format!("region {region} has no entry with key {:?}", query.key),
-        )
-    };
-    entry.map(encode_entry).map(Json).ok_or_else(create_error)
+    let StateQuery { key, account } = query;
+    if let Some(account) = account {
+        return read_account_entry(&session, region, account, &key)
+            .await
+            .map(Json);
+    }
+    let request = RegionRequest::ReadState(key.clone());
+    expect_response!(RegionResponse::State(entry) = session.call_region(region, request).await?);
+    (entry.map(encode_entry).map(Json)).ok_or_else(|| create_absent_entry_error(region, None, &key))
 }
 
-fn encode_entry(entry: zinc_flux_ledger::StateEntry) -> StateEntry {
-    StateEntry {
-        version: entry.version,
-        value: StateValue(entry.value.into()),
-    }
+/// Upgrades the connection to a read stream, which needs `Upgrade: zinc-flux-binary-reads`.
+///
+/// After status 101, it carries reads of accounts and state entries as binary messages.
+#[utoipa::path(get, path = "/v1/reads/stream",
+    responses((status = SWITCHING_PROTOCOLS, body = [u8], content_type = "application/octet-stream")))]
+pub async fn open_read_stream(
+    Extension(session): Extension<Session>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    let values = (headers.get_all(UPGRADE).into_iter()).filter_map(|value| value.to_str().ok());
+    let mut protocols = values.flat_map(|value| value.split(','));
+    let status = if protocols.any(|protocol| protocol.trim() == READ_PROTOCOL) {
+        connection.request_read_stream(session);
+        Ok(StatusCode::SWITCHING_PROTOCOLS)
+    } else {
+        let detail = format!("the header `Upgrade: {READ_PROTOCOL}` is required");
+        Err(ApiError::new(
+            StatusCode::UPGRADE_REQUIRED,
+            "upgrade_required",
+            detail,
+        ))
+    };
+    ([(CONNECTION, "upgrade"), (UPGRADE, READ_PROTOCOL)], status)
 }
