@@ -7,10 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::state::{
-    AccountImport, AccountMemory, AccountPager, AccountState, EvictedAccounts, LazyReport,
-    PackedAccounts,
-};
+use crate::state::AccountState;
 use crate::{
     AccountId, ApplicationState, Balances, Offers, QuantityDefinition, RegionId, TickRate,
 };

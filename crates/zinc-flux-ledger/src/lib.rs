@@ -54,11 +54,12 @@ pub use key_sequence::KeySequence;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{
-    AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
-    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction,
-    EvictedCommands, FrozenFeeds, HaltCause, HistoryContext, HistoryReceipts, KnownAccount,
-    LazySnapshot, LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError,
-    Occupancy, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState,
+    AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence, AccountState,
+    AccountTable, AccountTrace, AppliedRecord, Arrival, BorderState, Cut, CutError, CutMarker,
+    DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts, EvictedCommands, FrozenFeeds,
+    HaltCause, HistoryContext, HistoryReceipts, KnownAccount, LazyReport, LazySnapshot,
+    LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError, Occupancy,
+    PackedAccounts, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState,
     Removal, SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};

@@ -142,6 +142,7 @@ impl RegionLeader {
         let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);
         self.check_key_date(key, present_ms)?;
         self.logged.keys.check_capacity(&command.operations)?;
+        self.load_command_states(command)?;
 
         let size = self.record.count_write_bytes();
         if size > MAX_RECORD_WRITE_BYTES {

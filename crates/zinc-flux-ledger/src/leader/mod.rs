@@ -14,6 +14,7 @@ mod inbound;
 mod key_clock;
 mod messages;
 mod open_record;
+mod state_loads;
 mod tick_searches;
 mod topology;
 #[cfg(test)]
@@ -32,8 +33,8 @@ use crate::halo::{HaloEncoder, HaloView};
 use crate::record::{Event, write_event, write_pool_cancellation};
 use crate::state::{HistoryId, Link, RegistryFacts, Undo};
 use crate::{
-    AccountId, DeferrableRecord, FAILOVER_REWIND_REASON, LedgerConfig, LinkId, QuantityId, Refusal,
-    RegionId, RegionState, TickRate, WriteError,
+    AccountId, AccountState, DeferrableRecord, FAILOVER_REWIND_REASON, LedgerConfig, LinkId,
+    QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
 };
 
 /// The capacity that the open record retains between ticks.
@@ -97,6 +98,8 @@ pub struct RegionLeader {
     tick_searches: TickSearches,
     /// The addressees of newly held messages.
     unrouted_accounts: Vec<AccountId>,
+    /// The states on disk that ticks have asked for.
+    requested_states: Vec<AccountState>,
     /// The history of the deliveries that this leader creates.
     history_id: HistoryId,
     command_buffers: commands::CommandBuffers,
@@ -148,6 +151,7 @@ impl RegionLeader {
                 .keys()
                 .map(|&(account, _)| account))
             .collect(),
+            requested_states: Vec::new(),
             history_id: state.deliveries.history_id,
             command_buffers: Default::default(),
             clock: None,

@@ -13,7 +13,7 @@ use super::offers::{OfferKey, list_expiries};
 use super::sizes::{
     MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_state,
 };
-use super::{AccountTable, Undo};
+use super::{AccountState, AccountTable, Undo};
 use crate::codec::{DecodeError, check_field};
 use crate::limits::{
     ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
@@ -431,13 +431,9 @@ impl AccountStore {
         let measure_bytes = |entry: &StateEntry| measure_entry(&key, &entry.value);
         let added_bytes = entry.as_ref().map_or(0, measure_bytes);
         let previous = match (account, entry) {
-            (Some(account_id), entry) => {
-                let previous = self.table.update(account_id, |AccountMut { account, .. }| {
-                    account.state.replace_entry(key.clone(), entry)
-                });
-                self.table.add_entry_bytes(added_bytes);
-                previous.ok_or_else(|| self.explain_missing_account(account_id))?
-            }
+            (Some(account_id), entry) => self.update_state(account_id, added_bytes, |state| {
+                state.replace_entry(key.clone(), entry)
+            })?,
             (None, Some(entry)) => self.application_state.insert(key.clone(), entry),
             (None, None) => self.application_state.remove(&key),
         };
@@ -450,6 +446,61 @@ impl AccountStore {
             entry: previous,
             state_version,
         })
+    }
+
+    /// Like [`write_entry`](Self::write_entry), but never reads the disk. The account's entries then have
+    /// `state_bytes`. A leader has loaded them to compute that, so only it gets a usable undo.
+    pub(super) fn write_account_entry(
+        &mut self,
+        account: AccountId,
+        (key, entry): (String, Option<StateEntry>),
+        state_bytes: usize,
+    ) -> Result<Undo, Refusal> {
+        let state = &self.require_account(account)?.state;
+        if state.is_loaded() {
+            return self.write_entry(Some(account), key, entry);
+        }
+        self.state_bytes = self.state_bytes - state.measure_bytes() + state_bytes;
+        let (version, entry_bytes) = (entry.as_ref()).map_or((0, 0), |entry| {
+            (entry.version, measure_entry(&key, &entry.value))
+        });
+        self.state_version = self.state_version.max(version);
+        self.update_state(account, entry_bytes, |state| {
+            state.replace_unloaded_entry(key, entry, state_bytes);
+        })?;
+        Ok(Undo::from_closure(|_| {
+            unreachable!("a leader writes only loaded entries")
+        }))
+    }
+
+    /// Returns the size of the entries of `account` once its entry `key` is `value`.
+    pub(super) fn measure_written_state(
+        &self,
+        account: AccountId,
+        key: &str,
+        value: Option<&[u8]>,
+    ) -> Result<usize, Refusal> {
+        let state = &self.require_account(account)?.state;
+        let previous_value = state.get(key).map(|entry| &entry.value[..]);
+        let [removed_bytes, added_bytes] =
+            [previous_value, value].map(|value| value.map_or(0, |value| measure_entry(key, value)));
+        Ok(state.measure_bytes() + added_bytes - removed_bytes)
+    }
+
+    fn update_state<T>(
+        &mut self,
+        account: AccountId,
+        entry_bytes: usize,
+        update: impl FnOnce(&mut AccountState) -> T,
+    ) -> Result<T, Refusal> {
+        let result = self.table.update(account, |AccountMut { account, .. }| {
+            let previous_bytes = account.state.estimate_memory();
+            let output = update(&mut account.state);
+            (output, [previous_bytes, account.state.estimate_memory()])
+        });
+        let (output, sizes) = result.ok_or_else(|| self.explain_missing_account(account))?;
+        self.table.count_entry_write(entry_bytes, sizes);
+        Ok(output)
     }
 
     pub(super) fn find_offer(&self, key: OfferKey) -> Result<&Offer, Refusal> {

@@ -113,6 +113,23 @@ pub(crate) enum Effect {
         state_version: u64,
         delivery: Box<Delivery>,
     },
+    /// Like `PutEntry`. With the account's resulting `state_bytes`, no replica reads its entries.
+    PutAccountEntry {
+        account: AccountId,
+        key: String,
+        version: u64,
+        operation_index: u16,
+        state_bytes: u32,
+        #[serde(skip)]
+        value: Bytes,
+    },
+    /// Like `SetEntry`, with the account's resulting `state_bytes`.
+    SetAccountEntry {
+        account: AccountId,
+        key: String,
+        entry: Option<StateEntry>,
+        state_bytes: u32,
+    },
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -209,6 +226,26 @@ impl RegionState {
                 key,
                 entry,
             } => self.accounts.write_entry(account, key, entry)?,
+            Effect::PutAccountEntry {
+                account,
+                key,
+                version,
+                state_bytes,
+                value,
+                ..
+            } => {
+                let value = Bytes::copy_from_slice(&value);
+                let write = (key, Some(StateEntry { version, value }));
+                (self.accounts).write_account_entry(account, write, state_bytes as usize)?
+            }
+            Effect::SetAccountEntry {
+                account,
+                key,
+                entry,
+                state_bytes,
+            } => {
+                (self.accounts).write_account_entry(account, (key, entry), state_bytes as usize)?
+            }
             Effect::SendParcel { account, to_region } => {
                 self.send_parcel(account, to_region, FORMAT_VERSION)?
             }

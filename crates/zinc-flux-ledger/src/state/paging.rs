@@ -37,9 +37,9 @@ impl AccountPager<'_> {
     }
 
     /// Continues the sweep for about `slot_count` accounts. It evicts those that are packed, and unused
-    /// since the previous sweep.
-    pub fn sweep_slots(&mut self, slot_count: usize, evicted: &mut EvictedAccounts) {
-        self.0.sweep_slots(slot_count, evicted);
+    /// since the previous sweep. Returns how many it has visited.
+    pub fn sweep_slots(&mut self, slot_count: usize, evicted: &mut EvictedAccounts) -> usize {
+        self.0.sweep_slots(slot_count, evicted)
     }
 }
 

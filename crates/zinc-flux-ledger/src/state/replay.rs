@@ -125,6 +125,11 @@ impl RegionState {
                 operation_index,
                 value,
                 ..
+            }
+            | Effect::PutAccountEntry {
+                operation_index,
+                value,
+                ..
             } = &mut effect
             {
                 let index = usize::from(*operation_index);

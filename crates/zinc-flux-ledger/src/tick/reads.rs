@@ -10,7 +10,8 @@ use crate::fields::LiveField;
 use crate::halo::HaloColumn;
 use crate::state::Link;
 use crate::{
-    AccountTable, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId, TickRate,
+    AccountId, AccountTable, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId,
+    TickRate,
 };
 
 impl OpenTick {
@@ -88,6 +89,14 @@ impl OpenTick {
     /// Returns the accounts that the region holds.
     pub fn get_accounts(&self) -> &AccountTable {
         self.leader.logged.accounts.get_table()
+    }
+
+    /// Returns whether this tick can use the entries of `account` without a read from the disk. If not,
+    /// the node loads them after this tick. It also returns `true` if the region lacks the account.
+    ///
+    /// Loaded entries stay in memory while the account is in use, which includes this call.
+    pub fn request_account_state(&mut self, account: AccountId) -> bool {
+        self.leader.request_account_state(account)
     }
 
     /// Returns the region's own application state.

@@ -81,8 +81,7 @@ impl PackedTier {
 pub(super) struct Usage {
     /// As of the latest sweep.
     swept_bytes: usize,
-    /// The memory of later slots and entries. An overwritten entry counts again, since it leaves dead
-    /// bytes in a blob.
+    /// The memory of later slots and entries, with a part of each overwritten entry.
     added_bytes: usize,
     packing_threshold_bytes: usize,
     /// The latest generation in which an account left without a slot that says so.
@@ -129,6 +128,11 @@ pub struct EvictedAccounts {
 }
 
 impl EvictedAccounts {
+    /// Returns the number of accounts that have lost their slot.
+    pub fn count_accounts(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Returns whether there is nothing to free.
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.tiers.is_empty()
@@ -169,9 +173,11 @@ impl AccountTable {
         self.usage.packing_threshold_bytes = byte_count;
     }
 
-    /// Counts a written entry of `byte_count` bytes as memory.
-    pub(crate) fn add_entry_bytes(&mut self, byte_count: usize) {
-        self.usage.add_bytes(byte_count);
+    /// Counts a write of `entry_bytes`, which has changed the memory of a state between these two sizes.
+    pub(crate) fn count_entry_write(&mut self, entry_bytes: usize, [previous, next]: [usize; 2]) {
+        // An overwrite leaves dead bytes in a blob, which only the next packing compacts.
+        self.usage.add_bytes(next + entry_bytes / 8);
+        self.usage.remove_bytes(previous);
     }
 
     /// Makes the table able to adopt the result of a later [`pack`](Self::pack).
@@ -231,13 +237,17 @@ impl AccountTable {
         (self.packed.as_ref()).is_some_and(|tier| tier.sweep.is_some())
     }
 
-    /// Continues the sweep for about `slot_count` slots.
-    pub(crate) fn sweep_slots(&mut self, slot_count: usize, evicted: &mut EvictedAccounts) {
+    /// Continues the sweep for about `slot_count` slots, and returns how many it has visited.
+    pub(crate) fn sweep_slots(
+        &mut self,
+        slot_count: usize,
+        evicted: &mut EvictedAccounts,
+    ) -> usize {
         let Some(tier) = &mut self.packed else {
-            return;
+            return 0;
         };
         let Some(sweep) = &mut tier.sweep else {
-            return;
+            return 0;
         };
         let (mut visited_count, start) = (0, evicted.slots.len());
         while sweep.next_page_index < self.slots.count_pages() && visited_count < slot_count {
@@ -260,7 +270,7 @@ impl AccountTable {
         // Each step of the remaining phases costs as much as visiting several slots.
         let mut step_count = slot_count.saturating_sub(visited_count) / 8;
         if sweep.next_page_index < self.slots.count_pages() || step_count == 0 {
-            return;
+            return slot_count.max(visited_count);
         }
         // A decoded account whose state was loaded has been used, so it gets a slot.
         let decoded_accounts = tier.decoded_accounts.as_mut();
@@ -287,6 +297,7 @@ impl AccountTable {
             self.usage.swept_bytes = sweep.retained_bytes;
             tier.sweep = None;
         }
+        slot_count - 8 * step_count
     }
 
     /// Returns the accounts that `packed`, which results from this table, leaves out.

@@ -19,7 +19,7 @@ use crate::{AccountId, Balances};
 const MAX_PACKED_PART_BYTES: usize = MAX_BLOB_BYTES / 2;
 const MAX_TARGET_BLOB_BYTES: usize = 256 << 10;
 const MAX_TARGET_ROW_COUNT: usize = 1024;
-/// One call compacts about this many blobs, which it holds in memory, or twice as many as it fills.
+/// One call compacts this many blobs, which it holds in memory, or four times as many as it fills.
 const MIN_COMPACTED_BLOB_COUNT: usize = 128;
 
 /// Appends states to new blobs, and tracks how much of each blob is live.

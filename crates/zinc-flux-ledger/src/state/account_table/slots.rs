@@ -17,7 +17,7 @@ const MEAN_PAGE_LENGTH: usize = 64;
 pub(super) const UNCHANGED: u64 = 0;
 
 /// The fields that a balance write uses come first.
-#[repr(C)]
+#[repr(C, align(64))]
 pub(super) struct Slot {
     pub id: AccountId,
     /// The table's generation at the latest write, or [`UNCHANGED`].
@@ -81,11 +81,8 @@ fn hash_slot(slot: &Slot) -> u64 {
 fn select_page(hash: u64, page_count: usize) -> usize {
     let mask = usize::MAX >> (page_count | 1).leading_zeros();
     let index = (hash >> 24) as usize & mask;
-    if index < page_count {
-        index
-    } else {
-        index & (mask >> 1)
-    }
+    // A mispredicted branch would keep the cache misses of consecutive lookups from overlapping.
+    std::hint::select_unpredictable(index < page_count, index, index & (mask >> 1))
 }
 
 /// Returns the page from which the one at `index`, which is not 0, was split.

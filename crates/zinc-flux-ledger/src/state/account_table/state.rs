@@ -162,7 +162,6 @@ impl AccountState {
     }
 
     /// Like [`replace_entry`](Self::replace_entry), without a read. The entries then have `byte_count` bytes.
-    #[cfg(test)]
     pub(crate) fn replace_unloaded_entry(
         &mut self,
         key: String,
@@ -229,7 +228,7 @@ impl AccountState {
     }
 
     /// Returns the approximate memory of the entries, or of the writes that stand in for them.
-    pub(super) fn estimate_memory(&self) -> usize {
+    pub(crate) fn estimate_memory(&self) -> usize {
         match self.is_loaded() || self.get_extent().is_none() {
             true => self.estimate_loaded_memory(),
             false => size_of::<SharedState>(),

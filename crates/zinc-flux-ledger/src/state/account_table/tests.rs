@@ -180,8 +180,8 @@ fn leader_and_committed_tables_match_their_models() {
                 11 => {
                     (packed.iter()).for_each(|packed| committed.adopt_packed(packed, true, evicted))
                 }
-                12 => leader.sweep_slots(random.usize(..500), evicted),
-                13 => committed.sweep_slots(random.usize(..500), evicted),
+                12 => _ = leader.sweep_slots(random.usize(..500), evicted),
+                13 => _ = committed.sweep_slots(random.usize(..500), evicted),
                 14 => {
                     check_table(&leader, &leader_model, &mut random);
                     check_table(&committed, &committed_model, &mut random);

@@ -179,11 +179,7 @@ impl Execution<'_> {
         }
         for (key, mut entry) in assets.entries {
             entry.version = self.state.accounts.state_version.saturating_add(1);
-            self.emit_effect(Effect::SetEntry {
-                account: Some(account),
-                key,
-                entry: Some(entry),
-            })?;
+            self.set_account_entry(account, key, Some(entry))?;
         }
         Ok(())
     }

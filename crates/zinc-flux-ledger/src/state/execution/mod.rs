@@ -22,7 +22,7 @@ use crate::limits::{
 use crate::sign::Sign;
 use crate::{
     AccountId, Location, Notice, NoticeKind, Operation, OperationOutput, QuantityId, Refusal,
-    RegionId,
+    RegionId, StateEntry,
 };
 
 /// What a leader has learned about the world outside its region. None of it is logged.
@@ -192,12 +192,23 @@ impl<'a> Execution<'a> {
             } => {
                 self.prepare_put(account, key, value, expected_version)?;
                 let version = self.state.accounts.state_version.saturating_add(1);
-                self.emit_effect(Effect::PutEntry {
-                    account,
-                    key: key.clone(),
-                    version,
-                    operation_index,
-                    value: value.clone(),
+                let (key, value) = (key.clone(), value.clone());
+                self.emit_effect(match account {
+                    Some(account) => Effect::PutAccountEntry {
+                        state_bytes: self.measure_written_state(account, &key, Some(&value))?,
+                        account,
+                        key,
+                        version,
+                        operation_index,
+                        value,
+                    },
+                    None => Effect::PutEntry {
+                        account,
+                        key,
+                        version,
+                        operation_index,
+                        value,
+                    },
                 })?;
                 return Ok(Some(OperationOutput::Written {
                     operation_index,
@@ -212,11 +223,14 @@ impl<'a> Execution<'a> {
                 self.state
                     .accounts
                     .read_entry(account, key, expected_version)?;
-                self.emit_effect(Effect::SetEntry {
-                    account,
-                    key: key.clone(),
-                    entry: None,
-                })?;
+                match account {
+                    Some(account) => self.set_account_entry(account, key.clone(), None)?,
+                    None => self.emit_effect(Effect::SetEntry {
+                        account,
+                        key: key.clone(),
+                        entry: None,
+                    })?,
+                }
             }
         }
         Ok(None)
@@ -233,6 +247,32 @@ impl<'a> Execution<'a> {
         let undo = (self.state).apply_effect(effect, Some(leader.fields), imbalance)?;
         leader.undo_log.push(undo);
         Ok(())
+    }
+
+    fn measure_written_state(
+        &self,
+        account: AccountId,
+        key: &str,
+        value: Option<&[u8]>,
+    ) -> Result<u32, Refusal> {
+        let byte_count = (self.state.accounts).measure_written_state(account, key, value)?;
+        check_limit("the account's state bytes", byte_count, u32::MAX as usize)?;
+        Ok(byte_count as u32)
+    }
+
+    fn set_account_entry(
+        &mut self,
+        account: AccountId,
+        key: String,
+        entry: Option<StateEntry>,
+    ) -> Result<(), Refusal> {
+        let value = entry.as_ref().map(|entry| &entry.value[..]);
+        self.emit_effect(Effect::SetAccountEntry {
+            state_bytes: self.measure_written_state(account, &key, value)?,
+            account,
+            key,
+            entry,
+        })
     }
 
     fn get_unix_time_ms(&self) -> u64 {

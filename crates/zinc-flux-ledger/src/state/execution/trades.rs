@@ -44,11 +44,7 @@ impl Execution<'_> {
                 });
             };
             assets.entries.insert(key.clone(), entry.clone());
-            self.emit_effect(Effect::SetEntry {
-                account: Some(account),
-                key: key.clone(),
-                entry: None,
-            })?;
+            self.set_account_entry(account, key.clone(), None)?;
         }
         Ok(assets)
     }
