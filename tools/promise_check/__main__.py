@@ -46,6 +46,11 @@ def create_parser() -> argparse.ArgumentParser:
         "the run adds a quantity, accounts and application state to its world",
     )
     run.add_argument(
+        "--rolling-upgrade",
+        action="store_true",
+        help="upgrade node by node from --upgrade-from, with faults, a rollback and a finalization",
+    )
+    run.add_argument(
         "--upgrade-signal",
         choices=("SIGTERM", "SIGKILL"),
         default="SIGTERM",
@@ -94,6 +99,8 @@ def record_history(arguments: argparse.Namespace) -> None:
         raise ValueError(
             f"--zones excludes --cluster, --upgrade-from and --nodes below {MIN_NODE_COUNT}"
         )
+    if arguments.rolling_upgrade and (not arguments.upgrade_from or arguments.nodes < 3):
+        raise ValueError("--rolling-upgrade requires --upgrade-from and --nodes of at least 3")
     if arguments.salvage and (arguments.cluster or arguments.machines):
         raise ValueError("--salvage excludes --cluster and --machines")
     if arguments.machines:
@@ -111,6 +118,7 @@ def record_history(arguments: argparse.Namespace) -> None:
             )
             cluster.clock_rate, cluster.has_zones = arguments.clock_rate, arguments.zones
             cluster.has_salvages = arguments.salvage
+            cluster.has_rolling_upgrade = arguments.rolling_upgrade
             cluster.start_nodes()
             if arguments.zones:
                 assign_zones(cluster)

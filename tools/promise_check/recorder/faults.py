@@ -86,11 +86,37 @@ class FaultInjector:
 
     def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
         """Follows the upgrade step, and waits until the cluster has healed."""
-        with self._session.replace_binary(binary), self._take_cuts():
-            start = time.monotonic()
-            self._cluster.upgrade_nodes(binary, signal_number)
+        start = time.monotonic()
+        if self._cluster.has_rolling_upgrade:
+            self._roll_upgrade(binary, signal_number)
+        else:
+            with self._session.replace_binary(binary), self._take_cuts():
+                start = time.monotonic()
+                self._cluster.upgrade_nodes(binary, signal_number)
         self._session.history.append_event("fault", start=start, name="upgrade")
         self._wait_for_health(has_disk_fault=False)
+
+    def _roll_upgrade(self, binary: str, signal_number: signal.Signals) -> None:
+        """Runs faults on mixed releases, rolls back, upgrades every node and finalizes."""
+        session, upgraded_nodes = self._session, self._rng.sample(self._nodes, 2)
+        self._replace_binaries(upgraded_nodes, binary, signal_number)
+        self.run_round()
+        self._replace_binaries(upgraded_nodes, self._cluster.binary, signal_number)
+        self._replace_binaries(self._nodes, binary, signal_number)
+        with session.replace_binary(binary):
+            self._cluster.binary = binary
+        with self._take_cuts():
+            wait_until(lambda: session.run_cli("upgrade", "finalize")[0] == 0, "the finalization")
+
+    def _replace_binaries(
+        self, nodes: list[LocalNode], binary: str, signal_number: signal.Signals
+    ) -> None:
+        for node in nodes:
+            while self._session.run_cli("node", "check-restart", node.node_id)[0] != 0:
+                self._wait_for_health(has_disk_fault=False)
+            node.stop_process(signal_number)
+            node.set_binary(binary)
+            node.start_process()
 
     @contextmanager
     def _take_cuts(self) -> Iterator[None]:

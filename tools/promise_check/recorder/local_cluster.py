@@ -142,6 +142,7 @@ class LocalCluster:
     clock_rate: float = 1
     has_zones: bool = False
     has_salvages: bool = False
+    has_rolling_upgrade: bool = False
     nodes: list[LocalNode] = field(default_factory=list)
     _process: subprocess.Popen[bytes] | None = None
 

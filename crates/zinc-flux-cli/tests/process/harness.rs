@@ -52,27 +52,34 @@ pub fn list_elements(value: &Value) -> &[Value] {
 }
 
 /// The working directory of the commands of one test. It holds [`WORLD`] as `world.toml`.
-pub struct Workspace(TempDir);
+pub struct Workspace {
+    directory: TempDir,
+    /// The binary that runs the commands.
+    pub binary_path: PathBuf,
+}
 
 impl Workspace {
     pub fn new() -> Self {
-        let workspace = Self(TempDir::new().unwrap());
+        // The fixtures of a released format are written by that release's binary.
+        let binary_path = std::env::var_os("ZINC_FLUX_TEST_BINARY")
+            .unwrap_or_else(|| env!("CARGO_BIN_EXE_zinc-flux").into());
+        let workspace = Self {
+            directory: TempDir::new().unwrap(),
+            binary_path: binary_path.into(),
+        };
         fs::write(workspace.get_path("world.toml"), WORLD).unwrap();
         workspace
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.0.path().join(relative_path)
+        self.directory.path().join(relative_path)
     }
 
     fn build_command(&self, arguments: &str) -> Command {
-        // The fixtures of a released format are written by that release's binary.
-        let binary_path = std::env::var_os("ZINC_FLUX_TEST_BINARY")
-            .unwrap_or_else(|| env!("CARGO_BIN_EXE_zinc-flux").into());
-        let mut command = Command::new(binary_path);
+        let mut command = Command::new(&self.binary_path);
         command
             .args(arguments.split_whitespace())
-            .current_dir(&self.0)
+            .current_dir(&self.directory)
             .env_remove("ZINC_FLUX_CLUSTER");
         command
     }
@@ -114,7 +121,7 @@ impl Workspace {
         Command::new("python3")
             .arg(script)
             .args(exports)
-            .current_dir(&self.0)
+            .current_dir(&self.directory)
             .output()
             .expect("python3 is on PATH")
     }

@@ -17,3 +17,4 @@ mod players;
 mod recovery;
 mod salvage;
 mod topology;
+mod upgrade;

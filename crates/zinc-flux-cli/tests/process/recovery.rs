@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::harness::{Cluster, FAST_REGION, list_elements, wait_until};
 use crate::players::Players;
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     let _ = fs::remove_dir_all(destination);
     fs::create_dir(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {

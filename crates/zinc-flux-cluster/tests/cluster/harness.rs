@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    CommitOutcome, CoreConfig, HostEvent, HostEventKind, NodeCore, NodeId, Now, RegionTick,
-    Request, RequestId, RequestResult,
+    CommitOutcome, CoreConfig, FatalError, HostEvent, HostEventKind, NodeCore, NodeId, Now,
+    RegionTick, Request, RequestId, RequestResult,
 };
 use zinc_flux_ledger::{Flux, QuantityId, RegionId, WorldId};
 use zinc_flux_storage::{Recovered, SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
@@ -70,6 +70,10 @@ pub struct TestNode {
     pub events: Vec<HostEvent>,
     /// The error of the wall clock with which the node handles packets and timers.
     pub clock_offset_s: i64,
+    /// The latest format of the node's release, if it differs from this build's.
+    pub max_format_version: Option<u8>,
+    /// Whether a process has stopped because its release lacks the active format.
+    pub was_refused: bool,
 }
 
 impl TestNode {
@@ -179,8 +183,11 @@ impl TestCluster {
             .collect();
         (self.configure_node)(&mut config);
         let disk = Arc::new(self.nodes[node as usize].disk.clone());
-        let (wal, writer, recovered) =
-            zinc_flux_storage::open(disk, StorageConfig::new(WORLD_ID, node)).unwrap();
+        let mut storage_config = StorageConfig::new(WORLD_ID, node);
+        if let Some(version) = self.nodes[node as usize].max_format_version {
+            storage_config.max_format_version = version;
+        }
+        let (wal, writer, recovered) = zinc_flux_storage::open(disk, storage_config).unwrap();
         let core = NodeCore::new(config, wal, recovered, self.get_now()).unwrap();
         self.nodes[node as usize].process = Some(Process {
             core,
@@ -349,6 +356,10 @@ impl TestCluster {
         core.process(now);
         if core.process_idle_work(|| now) {
             core.process(now);
+        }
+        if let Some(FatalError::UnsupportedFormat { .. }) = core.get_fatal_error() {
+            self.nodes[node as usize].was_refused = true;
+            return self.kill_node(node);
         }
         assert!(
             core.get_fatal_error().is_none(),

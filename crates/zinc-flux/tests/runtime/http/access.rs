@@ -84,6 +84,7 @@ async fn every_documented_endpoint_enforces_its_scope() {
             "/v1/status",
             "/v1/topology",
             "/v1/topology/changes/{version}",
+            "/v1/upgrade",
             "/v1/world"
         ]
     );
