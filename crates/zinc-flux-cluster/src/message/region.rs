@@ -125,6 +125,8 @@ pub(crate) enum RegionPeerRequest {
     /// The form of [`RegionRequest::ExecuteCommands`] that a pending request shares with its handler.
     ExecuteCommands(Arc<CommandBatch>),
     TraceAccount(TraceRequest),
+    /// Traces that revoke no grant and read no contents. Returns `Traces`.
+    TraceAccounts(Vec<TraceRequest>),
     ListAccounts(ListRequest),
     /// Drops the forwarding records of these accounts and versions. Returns `Committed`.
     DropDepartures(Vec<(AccountId, u64)>),
@@ -210,6 +212,7 @@ impl AnyRegionRequest {
             Self::Peer(
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
+                | RegionPeerRequest::TraceAccounts(_)
                 | RegionPeerRequest::UpdateRegistry(..),
             ) => phase != RegionPhase::Sealed,
             _ => phase == RegionPhase::Active || self.get_cut_epoch().is_some(),
@@ -271,6 +274,9 @@ pub enum RegionResponse {
     /// One step of a search for an account.
     #[doc(hidden)]
     Trace(AccountTrace),
+    /// One step of each of several searches. `None` means that the region holds the account.
+    #[doc(hidden)]
+    Traces(Vec<Option<Box<AccountTrace>>>),
     /// A page of accounts for the registry.
     #[doc(hidden)]
     KnownAccounts(Vec<KnownAccount>, CutMarker),

@@ -5,12 +5,17 @@
 //! answered a request that revokes it. A command is refused only on a search that began after the
 //! command arrived. A grant is used only behind the marker that came with it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod claim_queue;
+mod parked_request;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader, RegionState};
 use zinc_flux_replication::LogId;
 
+use self::claim_queue::ClaimQueue;
+use self::parked_request::{MissingAccounts, ParkedRequest, SearchState};
 use super::account_search::{read_resolutions, request_partial_resolutions, request_resolutions};
 use super::cut_pacing::MarkerGate;
 use crate::context::Context;
@@ -26,7 +31,8 @@ const MAX_PARKED_COST: usize = 32 << 20;
 const MISSING_ACCOUNT_COST: usize = 256;
 /// How long a request waits if all its commands lack an account. It is below the request's timeout.
 const MAX_WAIT: Duration = Duration::from_secs(4);
-/// How long a request waits if it also has other commands, or for a parcel or an offer in transit.
+/// How long a request waits if it also has other commands, for a parcel or an offer in transit, or
+/// for space in the outbox.
 const MAX_SHORT_WAIT: Duration = Duration::from_millis(500);
 /// How long a request with several commands waits for an offer. It may be settled and never arrive.
 const MAX_BATCH_OFFER_WAIT: Duration = Duration::from_millis(100);
@@ -36,33 +42,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_URGENT_TICK_DELAY: Duration = Duration::from_secs(1);
 /// A claim stays reserved for the host's next tick until that is this late.
 const MAX_TICK_LATENESS: Duration = Duration::from_secs(1);
-
-type MissingAccounts = BTreeMap<AccountId, MissingAccount>;
-
-struct ParkedRequest {
-    reply_to: ReplyTo,
-    request: AnyRegionRequest,
-    cost: usize,
-    start_time: Duration,
-    deadline: Duration,
-    /// The pointer version of the committed state at `start_time`.
-    committed_pointer_version: u64,
-    /// Until when the request waits for an offer that it accepts.
-    offer_deadline: Option<Duration>,
-    /// The accounts that the request lacked when it was last reviewed.
-    accounts: MissingAccounts,
-    /// The final results, which exclude grants.
-    resolutions: BTreeMap<AccountId, Resolution>,
-    search: SearchState,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum SearchState {
-    StartsAt(Duration),
-    Pending(RequestId),
-    /// The deadline has passed, and the request waits only for the finished part of its search.
-    Ending(RequestId),
-}
 
 /// Who asked for a search.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,11 +67,8 @@ pub(super) struct AccountGate {
     parked_requests: Vec<ParkedRequest>,
     released_requests: VecDeque<ParkedRequest>,
     parked_cost: usize,
-    /// The accounts that parked requests may create. Only the first such request asks for the grant,
-    /// because concurrent claims revoke each other.
-    awaited_accounts: BTreeSet<AccountId>,
-    /// Those of them that were found to exist, so that concurrent searches do no harm.
-    existing_accounts: BTreeSet<AccountId>,
+    parked_count: u64,
+    claims: ClaimQueue,
     /// When the parked requests are next reviewed.
     review_time: Option<Duration>,
     pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<(AccountId, MissingAccount)>)>,
@@ -152,14 +128,15 @@ impl AccountGate {
             &mut RegionLeader,
         ) -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
-        self.release_request(leader).or_else(|| {
-            loop {
-                let request = pop_request(context, leader)?;
-                if let Some(request) = self.admit_request(context, leader, request) {
-                    return Some(request);
+        self.release_request(context.now.monotonic, leader)
+            .or_else(|| {
+                loop {
+                    let request = pop_request(context, leader)?;
+                    if let Some(request) = self.admit_request(context, leader, request) {
+                        return Some(request);
+                    }
                 }
-            }
-        })
+            })
     }
 
     /// Returns `request` if it can run now. Otherwise it is parked or answered.
@@ -243,7 +220,9 @@ impl AccountGate {
             return context.respond(reply_to, Err(RequestError::Overloaded));
         }
         let now = context.now.monotonic;
+        self.parked_count += 1;
         let mut parked = ParkedRequest {
+            number: self.parked_count,
             reply_to,
             cost: request.estimate_cost() + accounts.len() * MISSING_ACCOUNT_COST,
             request,
@@ -251,10 +230,11 @@ impl AccountGate {
             deadline: now + wait + context.get_commit_allowance(),
             committed_pointer_version: self.committed_pointer_version,
             offer_deadline: offer_wait.map(|wait| now + wait),
-            accounts,
-            resolutions: BTreeMap::new(),
+            accounts: Default::default(),
+            is_outdated: false,
             search: SearchState::StartsAt(now),
         };
+        (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
         self.advance_search(context, region, &mut parked);
         self.parked_cost += parked.cost;
         self.parked_requests.push(parked);
@@ -269,10 +249,8 @@ impl AccountGate {
         parked: &mut ParkedRequest,
     ) {
         if let SearchState::StartsAt(time) = parked.search {
-            let accounts: Vec<_> = (parked.list_unresolved_accounts())
-                .filter(|(id, _)| {
-                    !self.awaited_accounts.contains(id) || self.existing_accounts.contains(id)
-                })
+            let accounts: Vec<_> = (parked.accounts.list_unresolved())
+                .filter(|&(account, _)| self.claims.may_search(parked.number, account))
                 .collect();
             if time > context.now.monotonic {
                 self.schedule_review(time);
@@ -287,8 +265,6 @@ impl AccountGate {
                     SearchState::Pending(self.start_search(context, region, origin, accounts));
             }
         }
-        let claims = (parked.accounts.iter()).filter(|(_, missing)| missing.needs_claim);
-        self.awaited_accounts.extend(claims.map(|(&id, _)| id));
         self.schedule_review(parked.offer_deadline.unwrap_or(parked.deadline));
     }
 
@@ -348,13 +324,14 @@ impl AccountGate {
         });
     }
 
-    /// Reviews the parked requests soon, if `account` or one of its offers may be what one of them awaits.
+    /// Reviews the parked requests that lack `account` soon.
     pub fn handle_arrival(&mut self, account: AccountId) {
-        let is_awaited = |parked: &ParkedRequest| {
-            parked.offer_deadline.is_some() || parked.accounts.contains_key(&account)
-        };
-        if self.parked_requests.iter().any(is_awaited) {
-            self.schedule_review(Duration::ZERO);
+        for parked in &mut self.parked_requests {
+            let is_awaited = parked.accounts.contains_account(account);
+            parked.is_outdated |= is_awaited;
+            if is_awaited || parked.offer_deadline.is_some() {
+                self.review_time = Some(Duration::ZERO);
+            }
         }
     }
 
@@ -412,7 +389,7 @@ impl AccountGate {
             if missing.needs_claim
                 && matches!(resolution, Resolution::Exists(_) | Resolution::Resident)
             {
-                self.existing_accounts.insert(account);
+                self.claims.record_existence(account);
             }
             if let Resolution::Granted(grant, version, marker) = resolution {
                 leader.append_marker(marker);
@@ -428,7 +405,7 @@ impl AccountGate {
                 && resolution != Resolution::Resident
                 && (!is_local || now + 2 * RETRY_DELAY >= parked.start_time + MAX_SHORT_WAIT)
             {
-                parked.resolutions.insert(account, resolution);
+                parked.accounts.set_resolution(account, resolution);
             }
             if origin == SearchOrigin::Tick {
                 leader.finish_tick_search(now, account, to_location(resolution));
@@ -436,7 +413,7 @@ impl AccountGate {
         }
         if let Some(parked) = parked {
             parked.search = SearchState::StartsAt(now + RETRY_DELAY);
-            parked.accounts.clear();
+            parked.is_outdated = true;
         }
         self.schedule_review(now);
     }
@@ -444,47 +421,61 @@ impl AccountGate {
     /// Releases each request that lacks no result, unless an earlier one waits for one of its
     /// accounts and may create it.
     fn recheck_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
-        self.awaited_accounts.clear();
         for mut parked in std::mem::take(&mut self.parked_requests) {
-            let is_stale = |(&account, missing): (_, &MissingAccount)| {
-                leader.find_missing_account(account, missing.needs_claim) != Some(*missing)
+            if parked.awaits_only_search(context.now.monotonic) {
+                self.schedule_review(parked.deadline);
+                self.parked_requests.push(parked);
+                continue;
+            }
+            let is_stale = |(account, missing): (_, MissingAccount)| {
+                leader.find_missing_account(account, missing.needs_claim) != Some(missing)
             };
-            if parked.accounts.is_empty() || parked.accounts.iter().any(is_stale) {
-                parked.accounts = list_missing_accounts(leader, &parked.request).0;
+            if std::mem::take(&mut parked.is_outdated)
+                || parked.offer_deadline.is_some()
+                || parked.accounts.list_accounts().any(is_stale)
+            {
+                let (accounts, _) = list_missing_accounts(leader, &parked.request);
+                (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
             }
             (parked.offer_deadline).take_if(|time| {
                 *time <= context.now.monotonic || find_offer_wait(leader, &parked.request).is_none()
             });
             let is_ready = parked.offer_deadline.is_none()
-                && parked.list_unresolved_accounts().next().is_none()
-                && !(parked.accounts.keys()).any(|account| self.awaited_accounts.contains(account));
+                && parked.accounts.list_unresolved().next().is_none()
+                && !(parked.accounts.list_accounts())
+                    .any(|(account, _)| self.claims.has_predecessor(parked.number, account));
             if !is_ready && context.now.monotonic >= parked.deadline {
                 self.end_search(context, leader.get_id(), &mut parked);
             }
             if is_ready || context.now.monotonic >= parked.deadline {
+                (self.claims).remove_request(parked.number, parked.accounts.list_claims());
                 self.released_requests.push_back(parked);
                 continue;
             }
             self.advance_search(context, leader.get_id(), &mut parked);
             self.parked_requests.push(parked);
         }
-        (self.existing_accounts).retain(|id| self.awaited_accounts.contains(id));
     }
 
-    /// Removes the next request that has waited long enough, and gives `leader` its results.
+    /// Removes the next request that has waited long enough, and gives `leader` its results. A slow
+    /// receiver thus delays transfers before its outbox refuses them.
     fn release_request(
         &mut self,
+        now: Duration,
         leader: &mut RegionLeader,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
-        let parked = self.released_requests.pop_front()?;
+        let get_deadline = |parked: &ParkedRequest| parked.start_time + MAX_SHORT_WAIT;
+        let index = (self.released_requests.iter())
+            .position(|parked| get_deadline(parked) <= now || parked.fits_outbox(leader));
+        let Some(parked) = index.and_then(|index| self.released_requests.remove(index)) else {
+            self.schedule_review(self.released_requests.iter().map(get_deadline).min()?);
+            return None;
+        };
         self.parked_cost -= parked.cost;
         leader.set_committed_pointer_version(parked.committed_pointer_version);
-        for account in parked.accounts.into_keys() {
-            if let Some(region) = (parked.resolutions.get(&account).copied()).and_then(to_location)
-            {
-                leader.set_account_location(account, region);
-                self.request_locations.push(account);
-            }
+        for (account, region) in parked.accounts.list_locations() {
+            leader.set_account_location(account, region);
+            self.request_locations.push(account);
         }
         Some((parked.reply_to, parked.request))
     }
@@ -503,16 +494,6 @@ impl AccountGate {
             .into_iter()
             .chain(self.parked_requests);
         requests.map(|parked| parked.reply_to)
-    }
-}
-
-impl ParkedRequest {
-    fn list_unresolved_accounts(&self) -> impl Iterator<Item = (AccountId, MissingAccount)> {
-        let accounts = self
-            .accounts
-            .iter()
-            .map(|(&account, &missing)| (account, missing));
-        accounts.filter(|(account, _)| !self.resolutions.contains_key(account))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{
     AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange,
-    QuantityId, RegionId, RegionLeader, RegionPhase, RegionState, SealedTick,
+    NoticeKind, QuantityId, RegionId, RegionLeader, RegionPhase, RegionState, SealedTick,
 };
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, Replication};
@@ -264,7 +264,9 @@ impl Leadership {
                     sequence,
                 },
             );
-            self.writes.account_gate.handle_arrival(account);
+            if kind == NoticeKind::OfferArrived {
+                self.writes.account_gate.handle_arrival(account);
+            }
         }
     }
 
@@ -366,6 +368,12 @@ impl Leadership {
                 let response = DeferredResponse::Read(request);
                 return self.send_response(context, state, reply_to, response);
             }
+            Peer(RegionPeerRequest::TraceAccounts(ref traces))
+                if !traces.iter().any(|&trace| needs_confirmation(state, trace)) =>
+            {
+                let response = DeferredResponse::Read(request);
+                return self.send_response(context, state, reply_to, response);
+            }
             // A committed cut or merge payload never changes, so even a deposed leader may report it.
             Public(RegionRequest::ReadCutSnapshot { epoch }) => {
                 let read = SnapshotUse::Read(reply_to, 0..usize::MAX);
@@ -413,6 +421,7 @@ impl Leadership {
             | Peer(
                 RegionPeerRequest::ReadFrozenFeed(..)
                 | RegionPeerRequest::ReadOccupancy
+                | RegionPeerRequest::TraceAccounts(_)
                 | RegionPeerRequest::TraceAccount(TraceRequest {
                     revoked_grant: None,
                     ..

@@ -83,6 +83,13 @@ pub(super) fn evaluate_read(
         AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
             return Ok(RegionResponse::Trace(trace_account(state, request)));
         }
+        AnyRegionRequest::Peer(RegionPeerRequest::TraceAccounts(requests)) => {
+            let traces = requests.into_iter().map(|request| {
+                (request.parcel.is_some() || !state.get_accounts().contains_key(&request.account))
+                    .then(|| trace_account(state, request).into())
+            });
+            return Ok(RegionResponse::Traces(traces.collect()));
+        }
         AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
             return Ok(RegionResponse::KnownAccounts(
                 state.list_known_accounts(

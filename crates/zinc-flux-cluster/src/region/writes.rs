@@ -88,6 +88,9 @@ impl WriteExecutor {
         leader.set_time_range(context.now.monotonic, earliest_time_ms..=unix_time_ms);
         self.view_gate.update_leader(context, leader);
         let admits_markers = self.marker_gate.is_open();
+        if admits_markers && self.account_gate.has_released_requests() {
+            self.delivery_sender.log_receipts(leader);
+        }
         let gate = &mut self.account_gate;
         gate.advance(context, leader, state, next_tick_time, admits_markers);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES

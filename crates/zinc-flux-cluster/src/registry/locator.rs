@@ -1,13 +1,14 @@
 //! Runs this node's searches for accounts: it sends their requests and answers their callers.
 //!
 //! Invariant: a search sends no request after its deadline, and the searches that are ready at once share one
-//! request per shard.
+//! request per shard, and one per region unless they read or revoke something.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountPointer, CutMarker, MissingAccount, RegionId,
+    Account, AccountId, AccountLookup, AccountPointer, AccountTrace, CutMarker, MissingAccount,
+    RegionId,
 };
 
 use super::search::{Search, SearchResult, Step};
@@ -18,7 +19,7 @@ use crate::message::{
     AnyRegionRequest, AnyRequest, Claim, Claimant, Destination, LocatorRequest,
     MAX_STEP_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse,
     RequestError, RequestId, RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardAnswer,
-    ShardId, ShardRequest, get_group_id,
+    ShardId, ShardRequest, TraceRequest, get_group_id,
 };
 use crate::request::{ReplyTo, Requester};
 
@@ -60,11 +61,17 @@ impl Task {
     }
 }
 
+/// One request to a region, and the search of each account in it.
+struct RegionSteps {
+    request: AnyRegionRequest,
+    tasks: Vec<Task>,
+}
+
 /// A shard, and whether the requests are peeks. A rebuilding shard answers only those.
 type ShardChannel = (ShardId, bool);
 
 enum PendingRequest {
-    Region(RegionId, Box<AnyRegionRequest>, Box<Task>),
+    Region(RegionId, Box<RegionSteps>),
     Shard(ShardChannel, Vec<Task>),
     Broadcast(ReplyTo),
 }
@@ -84,7 +91,7 @@ struct ShardQueue {
 pub(crate) struct AccountLocator {
     search_count: usize,
     /// No queue is empty.
-    region_queues: BTreeMap<RegionId, VecDeque<(AnyRegionRequest, Task)>>,
+    region_queues: BTreeMap<RegionId, VecDeque<RegionSteps>>,
     /// The number of pending requests of each region that has any.
     region_request_counts: BTreeMap<RegionId, usize>,
     shard_queues: BTreeMap<ShardId, ShardQueue>,
@@ -215,6 +222,11 @@ impl AccountLocator {
                 let request = RegionRequest::ReadAccount(account);
                 self.queue_region_request(region, request.into(), task);
             }
+            (Step::Trace(region, request), _)
+                if request.revoked_grant.is_none() && !request.includes_contents =>
+            {
+                self.queue_shared_trace(region, request, task);
+            }
             (Step::Trace(region, request), _) => {
                 let request = RegionPeerRequest::TraceAccount(request);
                 self.queue_region_request(region, request.into(), task);
@@ -238,7 +250,26 @@ impl AccountLocator {
     }
 
     fn queue_region_request(&mut self, region: RegionId, request: AnyRegionRequest, task: Task) {
-        (self.region_queues.entry(region).or_default()).push_back((request, task));
+        let tasks = vec![task];
+        (self.region_queues.entry(region).or_default()).push_back(RegionSteps { request, tasks });
+    }
+
+    /// Adds `trace` to the last queued request of `region`, if that has the same kind of traces.
+    fn queue_shared_trace(&mut self, region: RegionId, trace: TraceRequest, task: Task) {
+        if let Some(steps) = self
+            .region_queues
+            .get_mut(&region)
+            .and_then(VecDeque::back_mut)
+            && let AnyRegionRequest::Peer(RegionPeerRequest::TraceAccounts(traces)) =
+                &mut steps.request
+            && traces.len() < MAX_STEP_ACCOUNT_COUNT
+            && steps.tasks[0].search.is_speculative == task.search.is_speculative
+        {
+            traces.push(trace);
+            return steps.tasks.push(task);
+        }
+        let request = RegionPeerRequest::TraceAccounts(vec![trace]);
+        self.queue_region_request(region, request.into(), task);
     }
 
     /// Sends the queued requests to regions that the limits admit. Returns whether there were any.
@@ -248,21 +279,21 @@ impl AccountLocator {
             while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
                 && (self.pending_requests.len() < MAX_SHARED_REQUEST_COUNT
                     || self.region_request_counts.get(&region) < Some(&RESERVED_REQUEST_COUNT))
-                && let Some((request, task)) = context
+                && let Some(steps) = context
                     .slices
                     .poll_step(RequestStep::SendSearch, || queue.pop_front())
             {
+                let timeouts =
+                    (steps.tasks.iter()).map(|task| task.get_timeout(context.now.monotonic));
+                let timeout = timeouts.max().unwrap_or_default();
                 let id = context.send_request_as(
                     Requester::AccountLocator,
                     Destination::Leader(get_group_id(region)),
-                    AnyRequest::Region(region, request.clone()),
-                    task.get_timeout(context.now.monotonic),
+                    AnyRequest::Region(region, steps.request.clone()),
+                    timeout,
                 );
                 *self.region_request_counts.entry(region).or_default() += 1;
-                (self.pending_requests).insert(
-                    id,
-                    PendingRequest::Region(region, request.into(), task.into()),
-                );
+                (self.pending_requests).insert(id, PendingRequest::Region(region, steps.into()));
             }
             !queue.is_empty()
         });
@@ -342,15 +373,37 @@ impl AccountLocator {
             (None, _) => {}
             // A delivery to a removed region arrives at its heir.
             (
-                Some(PendingRequest::Region(_, request, task)),
+                Some(PendingRequest::Region(_, steps)),
                 Err(RequestError::RegionRemoved {
                     heir: Some(heir), ..
                 }),
-            ) if matches!(*request, AnyRegionRequest::Peer(_)) => {
-                self.queue_region_request(heir, *request, *task);
+            ) if matches!(steps.request, AnyRegionRequest::Peer(_)) => {
+                self.region_queues
+                    .entry(heir)
+                    .or_default()
+                    .push_back(*steps);
             }
-            (Some(PendingRequest::Region(region, _, task)), result) => {
-                self.handle_region_response(context, region, *task, result);
+            (
+                Some(PendingRequest::Region(region, steps)),
+                Ok(Response::Region(RegionResponse::Traces(traces))),
+            ) if traces.len() == steps.tasks.len() => {
+                (context.slices).charge_steps(
+                    RequestStep::DispatchResponse,
+                    traces.len() / STEP_SEARCH_COUNT,
+                );
+                for (mut task, trace) in steps.tasks.into_iter().zip(traces) {
+                    let trace =
+                        trace.map_or(AccountTrace::Present(Account::default()), |trace| *trace);
+                    let step = task.search.handle_trace(region, trace);
+                    self.queue_step(context, step, task);
+                }
+            }
+            (Some(PendingRequest::Region(region, mut steps)), result) => {
+                let last_task = steps.tasks.pop().expect("a request has a task");
+                for task in steps.tasks {
+                    self.handle_region_response(context, region, task, result.clone());
+                }
+                self.handle_region_response(context, region, last_task, result);
             }
             (
                 Some(PendingRequest::Shard((shard, _), tasks)),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::RegionLeader;
-use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
+use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_DELIVERY_COUNT, MAX_HELD_MESSAGE_BYTES};
 use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
 use crate::world::RegionSet;
@@ -77,6 +77,16 @@ impl RegionLeader {
             region: self.logged.id,
             sequence,
         }
+    }
+
+    /// Returns how many further deliveries to `to_region` the outbox takes.
+    pub fn count_free_deliveries(&self, to_region: RegionId) -> usize {
+        let from_region = self.logged.id;
+        let stream = StreamId {
+            from_region,
+            to_region,
+        };
+        MAX_DELIVERY_COUNT.saturating_sub(self.logged.deliveries.count_pending(stream))
     }
 
     fn receive_group(&mut self, batch: &DeliveryBatch, group: &[Delivery]) -> bool {

@@ -213,6 +213,13 @@ impl Deliveries {
         self.outbox.values().map(|queue| queue.byte_count).sum()
     }
 
+    /// Returns the number of unacknowledged deliveries of `stream`.
+    pub fn count_pending(&self, stream: StreamId) -> usize {
+        self.outbox
+            .get(&stream)
+            .map_or(0, |queue| queue.deliveries.len())
+    }
+
     pub fn recount_bytes(&mut self) {
         self.outbox.retain(|_, queue| {
             queue.byte_count = (queue
