@@ -38,6 +38,10 @@ impl AtomicFile {
         })
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.writer
             .write_all(bytes)

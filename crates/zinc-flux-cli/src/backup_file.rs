@@ -1,5 +1,5 @@
 //! The backup format: a magic line, length-prefixed sections and a SHA-256 of all preceding bytes.
-//! The first section is a JSON header; each further one is a region's snapshot, in order of ID.
+//! The first section is a JSON header; each further one is a region's packed snapshot, in order of ID.
 //!
 //! Invariant: a backup passes the same verification when it is written and when it is read. It
 //! therefore never starts a world whose regions are from different times, and never replaces a file
@@ -8,18 +8,21 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zinc_flux::audit::{CutReport, audit_cut};
 use zinc_flux::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux::{RegionId, RegionOutline, RegionState, SuccessorConfig, WorldId};
 use zinc_flux_api::InheritedAccess;
+use zinc_flux_blob::Snapshot;
 
 use crate::atomic_file::AtomicFile;
+use crate::blob_file::BlobFile;
 
 const MAGIC: &[u8] = b"zinc-flux backup 1\n";
 const DIGEST_BYTES: usize = 32;
@@ -110,9 +113,17 @@ impl BackupWriter {
     }
 
     /// Appends the snapshot of the next region.
-    pub fn append_snapshot(&mut self, snapshot: &[u8]) -> Result<()> {
+    pub fn append_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
         self.verifier.add_snapshot(snapshot)?;
-        self.write_section(snapshot)
+        if snapshot.blobs.is_empty() {
+            return self.write_section(&snapshot.data);
+        }
+        let manifest = snapshot.to_manifest();
+        let encoding = manifest.encode();
+        let section_bytes = encoding.len() as u64 + manifest.count_blob_bytes();
+        self.write_hashed_bytes(&section_bytes.to_le_bytes())?;
+        self.write_hashed_bytes(&encoding)?;
+        (snapshot.blobs.iter()).try_for_each(|blob| self.write_hashed_bytes(&blob.read()?))
     }
 
     pub fn commit_backup(self) -> Result<()> {
@@ -141,55 +152,80 @@ impl BackupWriter {
     }
 }
 
-/// The verified contents of a backup file.
+/// A verified backup file. A region is read when it is used.
 pub struct Backup {
     pub header: BackupHeader,
-    pub snapshots: BTreeMap<RegionId, Bytes>,
     pub topology: WorldTopology,
+    /// The latest format of the regions, and at least `FORMAT_VERSION`.
+    pub format_version: u8,
+    /// The SHA-256 of the whole file.
+    pub file_digest: [u8; DIGEST_BYTES],
+    pub file: BlobFile,
+    pub sections: BTreeMap<RegionId, Range<u64>>,
 }
 
 impl Backup {
-    pub fn decode_states(&self) -> Result<BTreeMap<RegionId, RegionState>> {
-        let snapshots = self.snapshots.iter();
-        (snapshots
-            .map(|(&region, snapshot)| Ok((region, RegionState::decode_cut_snapshot(snapshot)?))))
-        .collect()
+    /// Returns the state of `region`, whose blobs stay in the file.
+    pub fn decode_state(&self, region: RegionId) -> Result<RegionState> {
+        let section = (self.sections.get(&region))
+            .with_context(|| format!("region {region} is not in the input"))?;
+        let snapshot = self.file.read_snapshot(section.clone())?;
+        Ok(RegionState::decode_cut_with_blobs(&snapshot)?)
     }
 
-    pub fn decode(mut bytes: Bytes) -> Result<Self> {
+    pub fn decode_states(&self) -> Result<BTreeMap<RegionId, RegionState>> {
+        let regions = self.sections.keys();
+        (regions.map(|&region| Ok((region, self.decode_state(region)?)))).collect()
+    }
+
+    pub fn verify_file(file: BlobFile) -> Result<Self> {
+        let (mut offset, size_bytes) = (MAGIC.len() as u64, file.get_size());
         ensure!(
-            bytes.starts_with(MAGIC),
+            file.read_bytes(0, offset.min(size_bytes))? == MAGIC,
             "the file is not a Zinc Flux backup of format version 1"
         );
-        let digest = bytes.split_off(bytes.len().saturating_sub(DIGEST_BYTES).max(MAGIC.len()));
+        let end_offset = size_bytes.saturating_sub(DIGEST_BYTES as u64).max(offset);
+        let mut hasher = Sha256::new();
+        for part in file.iter_parts(0..end_offset) {
+            hasher.update(part?);
+        }
+        let digest = file.read_bytes(end_offset, size_bytes - end_offset)?;
         ensure!(
-            Sha256::digest(&bytes)[..] == digest,
+            hasher.clone().finalize()[..] == digest,
             "the SHA-256 checksum does not match; the file is truncated or corrupt"
         );
-        bytes.advance(MAGIC.len());
-        let header: BackupHeader =
-            serde_json::from_slice(&split_section(&mut bytes)?).context("header")?;
-        let (mut snapshots, mut verifier) = (BTreeMap::new(), CutVerifier::default());
-        while !bytes.is_empty() {
-            let snapshot = split_section(&mut bytes)?;
-            snapshots.insert(verifier.add_snapshot(&snapshot)?, snapshot);
+        let section = find_section(&file, &mut offset, end_offset)?;
+        let header_bytes = file.read_bytes(section.start, section.end - section.start)?;
+        let header: BackupHeader = serde_json::from_slice(&header_bytes).context("header")?;
+        let (mut sections, mut verifier) = (BTreeMap::new(), CutVerifier::default());
+        let mut format_version = zinc_flux::FORMAT_VERSION;
+        while offset < end_offset {
+            let section = find_section(&file, &mut offset, end_offset)?;
+            let snapshot = file.read_snapshot(section.clone())?;
+            sections.insert(verifier.add_snapshot(&snapshot)?, section);
+            format_version = format_version.max(snapshot.data[0]);
         }
-        let topology = verifier.build_topology(&header)?;
         Ok(Self {
+            topology: verifier.build_topology(&header)?,
             header,
-            snapshots,
-            topology,
+            format_version,
+            file_digest: hasher.chain_update(digest).finalize().into(),
+            file,
+            sections,
         })
     }
 }
 
-fn split_section(bytes: &mut Bytes) -> Result<Bytes> {
-    let length = bytes.try_get_u64_le()?;
+/// Returns the contents of the section at `offset`, which it advances to the next one.
+fn find_section(file: &BlobFile, offset: &mut u64, end_offset: u64) -> Result<Range<u64>> {
+    let length = (file.read_bytes(*offset, (end_offset - *offset).min(8))?).try_get_u64_le()?;
+    let start = *offset + 8;
     ensure!(
-        length <= bytes.len() as u64,
+        length <= end_offset - start,
         "section length {length} exceeds the file"
     );
-    Ok(bytes.split_to(length as usize))
+    *offset = start + length;
+    Ok(start..*offset)
 }
 
 #[derive(Default)]
@@ -200,8 +236,8 @@ struct CutVerifier {
 
 impl CutVerifier {
     /// Decodes the next snapshot, and returns its region.
-    fn add_snapshot(&mut self, snapshot: &[u8]) -> Result<RegionId> {
-        let state = RegionState::decode_cut_snapshot(snapshot)
+    fn add_snapshot(&mut self, snapshot: &Snapshot) -> Result<RegionId> {
+        let state = RegionState::decode_cut_with_blobs(snapshot)
             .with_context(|| format!("snapshot {}", self.reports.len()))?;
         self.reports.push(Some(state.build_cut_report()));
         self.outlines.push(state.get_outline());

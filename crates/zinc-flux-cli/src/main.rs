@@ -3,6 +3,7 @@
 mod arguments;
 mod atomic_file;
 mod backup_file;
+mod blob_file;
 mod cluster_file;
 mod commands;
 mod connection;

@@ -3,13 +3,23 @@
 //! Invariant: a transfer fails only after it has failed alone. Beside others, it can exhaust its
 //! retries while they progress, because they fill the connection or the node's buffers.
 
-use tokio::sync::Semaphore;
-use zinc_flux_client::ClientError;
+use std::path::Path;
 
-use crate::failure::is_transient;
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use zinc_flux_blob::Snapshot;
+use zinc_flux_client::{Client, ClientError};
+
+use crate::blob_file::BlobFile;
+use crate::failure::{Failure, is_transient};
 
 /// What a node with the default `max_buffered_bytes` accepts in incomplete bodies.
 const MAX_UPLOAD_BYTES: usize = 24 << 20;
+
+/// The part of a snapshot with blobs that one request transfers.
+pub const PART_BYTES: usize = 4 << 20;
+const CONCURRENT_PART_COUNT: usize = 2;
 
 pub struct TransferGroup(Semaphore);
 
@@ -33,6 +43,42 @@ impl TransferGroup {
             Err(error) if is_transient(&error) => run_attempt(MAX_UPLOAD_BYTES).await,
             result => result,
         }
+    }
+
+    /// Downloads the snapshot of `region` at `epoch`. Its blobs are in a temporary file in `directory`.
+    pub async fn download_snapshot(
+        &self,
+        client: &Client,
+        region: u32,
+        epoch: u64,
+        directory: &Path,
+    ) -> Result<Snapshot> {
+        let download_part = async |offset: usize, max_bytes: Option<usize>| {
+            let download =
+                async || (client.read_cut_snapshot_part(region, epoch, offset, max_bytes)).await;
+            (self.run_transfer(0, download).await).with_context(|| {
+                Failure::Incomplete(format!("the cut is incomplete at region {region}"))
+            })
+        };
+        let first_part = download_part(0, Some(PART_BYTES)).await?;
+        if first_part.len() != PART_BYTES {
+            return Ok(Snapshot::unpack(first_part)?);
+        } else if !Snapshot::has_packed_blobs(&first_part) {
+            // Only one response is certain to come from one replica, unless hashes tie the parts together.
+            return Ok(Snapshot::unpack(download_part(0, None).await?)?);
+        }
+        let file = BlobFile::create_temporary(directory)?;
+        file.append_bytes(&first_part)?;
+        let mut parts = stream::iter((PART_BYTES..).step_by(PART_BYTES))
+            .map(|offset| download_part(offset, Some(PART_BYTES)))
+            .buffered(CONCURRENT_PART_COUNT);
+        while let Some(part) = parts.try_next().await? {
+            file.append_bytes(&part)?;
+            if part.len() < PART_BYTES {
+                break;
+            }
+        }
+        file.read_snapshot(0..file.get_size())
     }
 }
 

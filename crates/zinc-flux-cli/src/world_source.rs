@@ -1,5 +1,6 @@
 //! What a world is created from: a world file, an import file or a backup.
 
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -12,13 +13,14 @@ use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
 use crate::arguments::WorldArguments;
 use crate::backup_file::{Backup, Succession};
-use crate::import::{ImportedWorld, read_import};
+use crate::blob_file::{BlobFile, get_directory};
+use crate::import::{ImportedWorld, Spilling, read_large_import};
 use crate::output::start_progress_bar;
 
 enum Contents {
-    Generated(World),
+    Generated(Box<World>),
     Imported(Box<ImportedWorld>),
-    Restored(Backup),
+    Restored(Box<Backup>),
 }
 
 /// A validated input.
@@ -34,12 +36,21 @@ impl WorldSource {
             (Some(path), _) => load_file("world file", path, |bytes| {
                 Self::parse_world(str::from_utf8(&bytes).context("the file is not UTF-8 text")?)
             }),
-            (None, Some(path)) => load_file("import file", path, |bytes| {
-                let progress = start_progress_bar("Reading", Some(bytes.len()));
-                let world = read_import(progress.wrap_read(&bytes[..]))?;
+            (None, Some(path)) => open_file("import file", path, |file| {
+                let _progress = start_progress_bar("Reading", None);
+                let reader = file.create_reader();
+                let hash_file = move || {
+                    let mut hasher = Sha256::new();
+                    for part in file.iter_parts(0..file.get_size()) {
+                        hasher.update(part?);
+                    }
+                    anyhow::Ok((&hasher.finalize()[..]).get_u64())
+                };
+                let hash_thread = std::thread::Builder::new().spawn(hash_file)?;
+                let world = read_large_import(reader, Spilling::new(get_directory(path)?))?;
                 Ok(Self {
                     contents: Contents::Imported(world.into()),
-                    checksum: compute_checksum(&bytes),
+                    checksum: (hash_thread.join()).unwrap_or_else(|panic| resume_unwind(panic))?,
                 })
             }),
             (None, None) => Self::parse_world(BUILT_IN_WORLDS[0].1),
@@ -47,13 +58,14 @@ impl WorldSource {
     }
 
     pub fn load_backup(path: &Path) -> Result<Self> {
-        load_file("backup", path, |bytes| {
+        open_file("backup", path, |file| {
             let _progress = start_progress_bar("Verifying", None);
-            let (checksum, backup) = (compute_checksum(&bytes), Backup::decode(bytes.into())?);
+            let backup = Backup::verify_file(file)?;
+            let checksum = (&backup.file_digest[..]).get_u64();
             (backup.topology).validate(backup.header.definition.quantities.len())?;
             Ok(Self {
                 checksum,
-                contents: Contents::Restored(backup),
+                contents: Contents::Restored(backup.into()),
             })
         })
     }
@@ -63,7 +75,7 @@ impl WorldSource {
         // Comments and formatting do not change the checksum.
         let checksum = compute_checksum(&serde_json::to_vec(&world)?);
         Ok(Self {
-            contents: Contents::Generated(world),
+            contents: Contents::Generated(world.into()),
             checksum,
         })
     }
@@ -85,12 +97,10 @@ impl WorldSource {
         }
     }
 
-    /// Returns the latest format of the input's regions, which is the first byte of a snapshot.
+    /// Returns the latest format of the input's regions.
     pub fn get_format_version(&self) -> u8 {
         match &self.contents {
-            Contents::Restored(backup) => (backup.snapshots.values())
-                .filter_map(|snapshot| snapshot.first().copied())
-                .fold(zinc_flux::FORMAT_VERSION, u8::max),
+            Contents::Restored(backup) => backup.format_version,
             _ => zinc_flux::FORMAT_VERSION,
         }
     }
@@ -122,11 +132,7 @@ impl WorldSource {
             }
             Contents::Imported(world) => return world.build_region(region),
             Contents::Restored(backup) => {
-                let snapshot = backup
-                    .snapshots
-                    .get(&region)
-                    .with_context(describe_absence)?;
-                let mut state = RegionState::decode_cut_snapshot(snapshot)?;
+                let mut state = backup.decode_state(region)?;
                 state.reset_for_restore();
                 state.restore_topology(&backup.topology);
                 return Ok(state);
@@ -144,6 +150,17 @@ pub fn load_file<T>(
     let bytes =
         std::fs::read(path).with_context(|| format!("cannot read {kind} {}", path.display()))?;
     parse_bytes(bytes).with_context(|| format!("invalid {kind} {}", path.display()))
+}
+
+/// Like [`load_file`], for a file that may exceed memory.
+pub fn open_file<T>(
+    kind: &str,
+    path: &Path,
+    parse_file: impl FnOnce(BlobFile) -> Result<T>,
+) -> Result<T> {
+    let file =
+        BlobFile::open(path).with_context(|| format!("cannot read {kind} {}", path.display()))?;
+    parse_file(file).with_context(|| format!("invalid {kind} {}", path.display()))
 }
 
 fn compute_checksum(bytes: &[u8]) -> u64 {

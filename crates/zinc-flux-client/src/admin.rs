@@ -1,5 +1,6 @@
 //! Changes to a cluster. They need the `admin` scope.
 
+mod snapshots;
 mod upgrade;
 
 use bytes::Bytes;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zinc_flux::{AccountId, RegionState};
 use zinc_flux_api::{Account, Operation};
+use zinc_flux_blob::Snapshot;
 use zinc_flux_client::Client;
 
 use super::audit::{download_cut, require_all_regions, retry_evicted_cut, take_cut};
@@ -15,6 +15,7 @@ use crate::arguments::{AccountCommand, Connected};
 use crate::connection::{CONCURRENT_REQUEST_COUNT, choose_transfer_count};
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
+use crate::transfers::TransferGroup;
 
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -100,23 +101,33 @@ async fn try_find_holders(client: &Client, account: AccountId) -> Result<BTreeSe
     let audit = take_cut(client, true).await?;
     require_all_regions(&audit)?;
     let transfer_count = choose_transfer_count(&client.get_world_definition().await?);
-    let decode_state = |snapshot: Bytes| Ok(RegionState::decode_cut_snapshot(&snapshot)?);
+    let decode_state = |snapshot: Snapshot| Ok(RegionState::decode_cut_with_blobs(&snapshot)?);
+    let directory = std::env::temp_dir();
     let (mut holders, mut senders) = (BTreeSet::new(), Vec::new());
-    download_cut(client, &audit, transfer_count, decode_state, |state| {
-        if state.get_accounts().contains_key(&account) {
-            holders.insert(state.get_id().0);
-        }
-        if state.list_carry_receivers(account, None).next().is_some() {
-            senders.push(state);
-        }
-        Ok(())
-    })
+    download_cut(
+        client,
+        &audit,
+        (transfer_count, &directory),
+        decode_state,
+        |state| {
+            if state.get_accounts().contains_key(&account) {
+                holders.insert(state.get_id().0);
+            }
+            if state.list_carry_receivers(account, None).next().is_some() {
+                senders.push(state);
+            }
+            Ok(())
+        },
+    )
     .await?;
     for sender in &senders {
         for to_region in sender.list_carry_receivers(account, None) {
             let mut receiver = None;
             if audit.list_regions().any(|region| region == to_region.0) {
-                let snapshot = client.read_cut_snapshot(to_region.0, audit.epoch).await?;
+                let transfers = TransferGroup::new();
+                let snapshot =
+                    (transfers.download_snapshot(client, to_region.0, audit.epoch, &directory))
+                        .await?;
                 receiver = Some(decode_state(snapshot)?);
             }
             if (sender.list_carry_receivers(account, receiver.as_ref()))

@@ -3,17 +3,18 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
-use zinc_flux::audit::build_export_line;
+use zinc_flux::audit::build_state_export_line;
 use zinc_flux_api::{Audit, AuditVerdict};
+use zinc_flux_blob::Snapshot;
 use zinc_flux_client::{Client, ClientError};
 
 use crate::arguments::{AuditArguments, Connection};
 use crate::atomic_file::AtomicFile;
 use crate::backup_file::{BackupHeader, BackupWriter, is_backup_file};
+use crate::blob_file::get_directory;
 use crate::connection::choose_transfer_count;
 use crate::failure::Failure;
 use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
@@ -129,9 +130,13 @@ async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
         succession: None,
     };
     let mut writer = BackupWriter::create(path, header)?;
-    download_cut(client, &audit, transfer_count, Ok, |snapshot| {
-        writer.append_snapshot(&snapshot)
-    })
+    download_cut(
+        client,
+        &audit,
+        (transfer_count, &get_directory(path)?),
+        Ok,
+        |snapshot| writer.append_snapshot(&snapshot),
+    )
     .await?;
     writer.commit_backup()?;
     Ok(audit)
@@ -166,32 +171,37 @@ fn require_balance(audit: &Audit) -> Result<()> {
 
 async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Result<()> {
     let epoch = audit.epoch;
-    let format_line = move |snapshot: Bytes| {
-        Ok(serde_json::to_string(&build_export_line(epoch, &snapshot)?)? + "\n")
+    let format_line = move |snapshot: Snapshot| {
+        let state = zinc_flux::RegionState::decode_cut_with_blobs(&snapshot)?;
+        Ok(serde_json::to_string(&build_state_export_line(epoch, state))? + "\n")
     };
     let transfer_count = choose_transfer_count(&client.get_world_definition().await?);
-    download_cut(client, audit, transfer_count, format_line, |line| {
-        file.write_bytes(line.as_bytes())
-    })
+    let directory = file.get_directory().to_owned();
+    download_cut(
+        client,
+        audit,
+        (transfer_count, &directory),
+        format_line,
+        |line| file.write_bytes(line.as_bytes()),
+    )
     .await?;
     file.commit_file()
 }
 
 /// Downloads and converts the regions' snapshots concurrently, and stores them in order of ID.
+/// Their blobs are in temporary files in `directory`.
 pub async fn download_cut<T: Send + 'static>(
     client: &Client,
     audit: &Audit,
-    transfer_count: usize,
-    convert_snapshot: impl Fn(Bytes) -> Result<T> + Copy + Send + 'static,
+    (transfer_count, directory): (usize, &Path),
+    convert_snapshot: impl Fn(Snapshot) -> Result<T> + Copy + Send + 'static,
     mut store_region: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
     let bar = start_progress_bar("Downloading regions", Some(audit.region_count as usize));
     let transfers = TransferGroup::new();
     let download_region = async |region| {
-        let download = async || client.read_cut_snapshot(region, audit.epoch).await;
-        let snapshot = (transfers.run_transfer(0, download).await).with_context(|| {
-            Failure::Incomplete(format!("the cut is incomplete at region {region}"))
-        })?;
+        let snapshot =
+            (transfers.download_snapshot(client, region, audit.epoch, directory)).await?;
         spawn_blocking(move || convert_snapshot(snapshot)).await?
     };
     let mut regions = stream::iter(audit.list_regions())

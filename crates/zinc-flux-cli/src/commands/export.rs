@@ -13,7 +13,7 @@ use crate::backup_file::Backup;
 use crate::import::write_export;
 use crate::output::print_line;
 use crate::temporary_file::create_temporary_file;
-use crate::world_source::load_file;
+use crate::world_source::open_file;
 
 /// Longer than a world record, whose host parameters JSON may escape sixfold.
 const MAX_HEADER_BYTES: u64 = 4 << 20;
@@ -29,15 +29,18 @@ pub async fn export_world(arguments: &ExportArguments) -> Result<()> {
     let backup = match &arguments.backup {
         Some(backup_path) => load_backup(backup_path)?,
         None => {
-            let directory = std::path::absolute(path)?.with_file_name("");
-            download_backup(&directory, &arguments.connection).await?
+            download_backup(
+                &crate::blob_file::get_directory(path)?,
+                &arguments.connection,
+            )
+            .await?
         }
     };
     write_export(&backup, &mut |line| file.write_bytes(line))?;
     file.commit_file()?;
     print_line(format!(
         "Exported {} regions at epoch {} to {}.",
-        backup.snapshots.len(),
+        backup.sections.len(),
         backup.header.epoch,
         path.display()
     ))
@@ -51,7 +54,7 @@ pub async fn download_backup(directory: &Path, connection: &Connection) -> Resul
 }
 
 fn load_backup(path: &Path) -> Result<Backup> {
-    load_file("backup", path, |bytes| Backup::decode(bytes.into()))
+    open_file("backup", path, Backup::verify_file)
 }
 
 fn is_empty_or_export(path: &Path) -> Result<bool> {

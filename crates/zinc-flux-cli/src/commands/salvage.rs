@@ -26,6 +26,7 @@ use crate::atomic_file::AtomicFile;
 use crate::backup_file::{
     BackupHeader, BackupWriter, Succession, create_backup_file, is_backup_file,
 };
+use crate::blob_file::BlobFile;
 use crate::connection::{CONCURRENT_REQUEST_COUNT, create_client};
 use crate::failure::Failure;
 use crate::output::{print_line, start_progress_bar};
@@ -40,6 +41,7 @@ struct HttpNetwork {
     urls: BTreeMap<NodeId, String>,
     /// The longest silence during the download of a region.
     read_timeout: Duration,
+    blob_file: BlobFile,
 }
 
 impl HttpNetwork {
@@ -89,6 +91,10 @@ impl SalvageNetwork for HttpNetwork {
     fn add_member(&mut self, node: NodeId, http_url: &str) {
         self.urls.insert(node, http_url.to_owned());
     }
+
+    fn store_blob(&mut self, blob: &zinc_flux_blob::Blob) -> Result<(), String> {
+        (self.blob_file.append_blob(blob)).map_err(|error| format!("{error:#}"))
+    }
 }
 
 pub async fn run_salvage(arguments: &SalvageArguments) -> Result<()> {
@@ -96,8 +102,10 @@ pub async fn run_salvage(arguments: &SalvageArguments) -> Result<()> {
     let output = (arguments.output.as_deref())
         .map(|path| create_backup_file(path).map(|file| (path, file)))
         .transpose()?;
+    let directory =
+        (output.as_ref()).map_or_else(std::env::temp_dir, |(_, file)| file.get_directory().into());
     let _spinner = start_progress_bar("Salvaging", None);
-    let mut salvage = begin_salvage(&arguments.report.connection).await?;
+    let mut salvage = begin_salvage(&arguments.report.connection, &directory).await?;
     if arguments.abort {
         return print_line(match salvage.abort_latest().await.map_err(convert_error)? {
             true => "The salvage was aborted, and the world resumes.",
@@ -144,13 +152,18 @@ pub async fn run_salvage(arguments: &SalvageArguments) -> Result<()> {
     Report::new(&report, Outcome::Written { path, successor }).print(is_json)
 }
 
-async fn begin_salvage(connection: &Connection) -> Result<Salvage<HttpNetwork>> {
+/// The regions' blobs go to a temporary file in `directory`.
+async fn begin_salvage(
+    connection: &Connection,
+    directory: &std::path::Path,
+) -> Result<Salvage<HttpNetwork>> {
     let cluster_file = connection.load_cluster_file()?;
     let nodes = cluster_file.nodes.iter();
     let network = HttpNetwork {
         client: create_client(&cluster_file, connection.timeout)?,
         urls: (nodes.map(|node| (NodeId(node.id), node.http_url.clone()))).collect(),
         read_timeout: connection.timeout,
+        blob_file: BlobFile::create_temporary(directory)?,
     };
     let nodes = Vec::from_iter(network.urls.keys().copied());
     Salvage::begin(network, &nodes).await.map_err(convert_error)
@@ -187,7 +200,9 @@ fn convert_error(error: SalvageError) -> anyhow::Error {
         SalvageError::NoNode { .. }
         | SalvageError::Interference(_)
         | SalvageError::UnconfirmedFreeze { .. } => Failure::Incomplete(message).into(),
-        SalvageError::NoWorld | SalvageError::SeveralWorlds(..) => anyhow!(message),
+        SalvageError::NoWorld | SalvageError::Storage(_) | SalvageError::SeveralWorlds(..) => {
+            anyhow!(message)
+        }
         _ => Failure::CheckFailed(message).into(),
     }
 }
@@ -220,7 +235,7 @@ fn write_backup(
     };
     let mut writer = BackupWriter::new(file, header)?;
     for state in world.states.into_values() {
-        writer.append_snapshot(&state.encode_snapshot())?;
+        writer.append_snapshot(&state.encode_with_blobs()?)?;
     }
     Ok((writer.finish_backup()?, world.report, successor))
 }

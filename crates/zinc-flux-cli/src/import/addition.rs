@@ -15,7 +15,7 @@ use super::{QuantityTotal, WorldBuilder, read_records};
 
 /// Reads the regions and borders to add to a world with `quantities`.
 pub fn read_addition(
-    reader: impl BufRead,
+    reader: impl BufRead + Clone + Send,
     quantities: Vec<QuantityDefinition>,
 ) -> Result<(Vec<NewRegion>, Vec<NewBorder>)> {
     let mut builder = WorldBuilder {

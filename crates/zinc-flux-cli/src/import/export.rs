@@ -44,15 +44,19 @@ pub fn write_export(
     writer.write_world(backup, &expected_totals)?;
     let bar = start_progress_bar("Writing regions", Some(states.len()));
     for (&region, state) in bar.wrap_iter(states.iter()) {
-        let contents = cut.build_contents(region, quantity_count as u16)?;
+        let contents = cut.build_contents_without_accounts(region, quantity_count as u16)?;
         contents
-            .validate_within(
+            .validate_with_accounts(
                 state.get_cell_count(),
                 quantity_count,
                 ContentLimits::EXPORTED,
+                cut.iter_accounts(region),
             )
             .map_err(|cause| anyhow!("region {region} could not be imported: {cause}"))?;
         writer.write_region(state, contents)?;
+        for (id, account) in cut.iter_accounts(region) {
+            writer.write_account(region, id, account.into_owned())?;
+        }
     }
     writer.write_borders(backup, &states)?;
     let messages = cut.list_messages();
@@ -148,19 +152,24 @@ impl RecordWriter<'_> {
             is_tick_rate_overridden: state.is_tick_rate_overridden().then_some(true),
             cells,
         }))?;
-        self.write_state(Some(region), None, contents.state)?;
-        for (id, account) in contents.accounts {
-            let balances = self.count_amounts(account.balances.into_iter().collect());
-            self.write_record(Record::Account(AccountRecord {
-                id: Integer(id.0),
-                region,
-                balances,
-                _settled_offers: serde::de::IgnoredAny,
-                _settled_offer_ranges: serde::de::IgnoredAny,
-            }))?;
-            self.write_state(None, Some(id), account.state.into())?;
-        }
-        Ok(())
+        self.write_state(Some(region), None, contents.state)
+    }
+
+    fn write_account(
+        &mut self,
+        region: RegionId,
+        id: AccountId,
+        account: zinc_flux::Account,
+    ) -> Result<()> {
+        let balances = self.count_amounts(account.balances.into_iter().collect());
+        self.write_record(Record::Account(AccountRecord {
+            id: Integer(id.0),
+            region,
+            balances,
+            _settled_offers: serde::de::IgnoredAny,
+            _settled_offer_ranges: serde::de::IgnoredAny,
+        }))?;
+        self.write_state(None, Some(id), account.state.load_copy()?.into())
     }
 
     fn write_state(

@@ -4,13 +4,15 @@
 
 mod addition;
 mod export;
+mod lines;
 mod messages;
 mod record;
+mod spilling;
 #[cfg(test)]
 mod tests;
 mod world;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::BufRead;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -25,15 +27,25 @@ use zinc_flux::{
 
 pub use self::addition::read_addition;
 pub use self::export::write_export;
+use self::lines::read_records;
 use self::record::{
     AccountRecord, Amounts, BorderRecord, QuantityRecord, Record, RegionRecord, StateRecord,
     WorldRecord,
 };
+pub use self::spilling::Spilling;
 pub use self::world::ImportedWorld;
 
 /// Reads and validates an import file. Errors name the line and the field.
-pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
-    let mut builder = read_records(reader, WorldBuilder::default())?;
+pub fn read_large_import(
+    reader: impl BufRead + Clone + Send,
+    spilling: Spilling,
+) -> Result<ImportedWorld> {
+    let builder = WorldBuilder {
+        spilling,
+        ..WorldBuilder::default()
+    };
+    let mut builder = read_records(reader, builder)?;
+    builder.spilling.finish_spilling(&mut builder.world)?;
     ensure!(
         builder.has_world_record,
         "the file has no world record, such as {{\"world\": {{\"name\": \"planet\"}}}}"
@@ -43,51 +55,6 @@ pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
     builder.check_totals()?;
     builder.world.finish_graph()?;
     Ok(builder.world)
-}
-
-fn read_records(reader: impl BufRead, mut builder: WorldBuilder) -> Result<WorldBuilder> {
-    let mut records = Vec::new();
-    for (line_number, line) in (1_usize..).zip(reader.lines()) {
-        let line = line.with_context(|| format!("line {line_number}"))?;
-        let text = line.trim_start_matches('\u{feff}').trim_end();
-        if !text.is_empty() {
-            records.push((
-                line_number,
-                parse_record(text).with_context(|| format!("line {line_number}"))?,
-            ));
-        }
-    }
-    records.sort_by_key(|(_, record)| record.get_dependency_order());
-    for (line_number, record) in records {
-        builder
-            .add_record(line_number, record)
-            .with_context(|| format!("line {line_number}"))?;
-    }
-    Ok(builder)
-}
-
-fn parse_record(text: &str) -> Result<Record> {
-    // serde_json counts lines within `text`, so its line number is always 1.
-    let describe_error = |error: &serde_json::Error| {
-        error
-            .to_string()
-            .replace(" at line 1 column ", " at column ")
-    };
-    let mut deserializer = serde_json::Deserializer::from_str(text);
-    let record =
-        serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
-            match error.path().iter().next() {
-                Some(_) => anyhow!("{}: {}", error.path(), describe_error(error.inner())),
-                None => anyhow!(
-                    "expected one record per line, such as {{\"region\": {{...}}}}: {}",
-                    describe_error(error.inner())
-                ),
-            }
-        })?;
-    deserializer
-        .end()
-        .map_err(|error| anyhow!("{}; expected one record per line", describe_error(&error)))?;
-    Ok(record)
 }
 
 /// Checks an entry of application state, and returns its bytes.
@@ -121,14 +88,25 @@ struct WorldBuilder {
     has_world_record: bool,
     totals: Vec<QuantityTotal>,
     borders: BTreeSet<[RegionId; 2]>,
-    account_regions: BTreeMap<AccountId, RegionId>,
+    spilling: Spilling,
+    account_regions: HashMap<AccountId, RegionId>,
     /// Each offer's account and ID.
     offers: BTreeSet<(u64, u64)>,
     /// The size of each account's application state and, under `None`, of the whole region's.
-    state_byte_counts: BTreeMap<(RegionId, Option<AccountId>), usize>,
+    state_byte_counts: HashMap<(RegionId, Option<AccountId>), usize>,
 }
 
 impl WorldBuilder {
+    fn add_line(&mut self, line_number: usize, record: Record) -> Result<()> {
+        (self.add_record(line_number, record)).with_context(|| format!("line {line_number}"))
+    }
+
+    /// Whether `record` is the state of an account that a later line may define.
+    fn lacks_owner(&self, record: &Record) -> bool {
+        matches!(record, Record::State(StateRecord { account: Some(id), .. })
+            if !self.account_regions.contains_key(&AccountId(id.0)))
+    }
+
     fn add_record(&mut self, line_number: usize, record: Record) -> Result<()> {
         if self.added_borders.is_some() {
             addition::check_record(&record)?;
@@ -307,13 +285,13 @@ impl WorldBuilder {
             ..Account::default()
         };
         let max_count = self.get_limits().account_count;
-        let accounts = &mut self.find_region(region).context("account.region")?.accounts;
+        let index = self.world.find_index(region).context("account.region")?;
         ensure!(
-            accounts.len() < max_count,
+            self.world.count_accounts(index) < max_count,
             "account.region: region {region} exceeds the limit of {max_count} accounts"
         );
-        accounts.insert(id, account);
-        Ok(())
+        self.world.regions[index].accounts.insert(id, account);
+        self.spilling.add_bytes(&mut self.world, 0)
     }
 
     fn add_state(&mut self, record: StateRecord) -> Result<()> {
@@ -347,23 +325,21 @@ impl WorldBuilder {
                 "state.value: the {owner_kind}'s state of {byte_count} bytes exceeds {limit}"
             );
         }
-        let contents = self.find_region(region).context("state.region")?;
-        let state = match account {
-            Some(id) => &mut contents.accounts.entry(id).or_default().state,
-            None => &mut contents.state,
+        let index = self.world.find_index(region).context("state.region")?;
+        let entry = StateEntry {
+            version,
+            value: value.into(),
         };
-        let previous_entry = state.insert(
-            record.key,
-            StateEntry {
-                version,
-                value: value.into(),
-            },
-        );
+        let previous_entry = match account {
+            Some(id) => (self.world)
+                .update_account(index, id, |account| account.state.insert(record.key, entry))?,
+            None => self.world.regions[index].state.insert(record.key, entry),
+        };
         ensure!(
             previous_entry.is_none(),
             "state.key: {key:?} is defined twice for the same owner"
         );
-        Ok(())
+        (self.spilling).add_bytes(&mut self.world, key_length + value_length)
     }
 
     fn find_quantity(&self, name: &str) -> Result<QuantityId> {
@@ -392,19 +368,23 @@ impl WorldBuilder {
             .collect()
     }
 
-    fn find_region(&mut self, region: RegionId) -> Result<&mut RegionContents> {
-        let index = self.world.find_index(region)?;
-        Ok(&mut self.world.regions[index])
-    }
-
     /// Applies the check of an export and of `create_world`. The checks of single records only add the line.
     fn check_regions(&self) -> Result<()> {
         let definition = &self.world.definition;
         for (region, &index) in &self.world.region_indexes {
             let cell_count = definition.regions[index].cell_count;
-            (self.world.regions[index])
-                .validate_within(cell_count, definition.quantities.len(), self.get_limits())
-                .map_err(|cause| anyhow!("region {region}: {cause}"))?;
+            let (contents, limits) = (&self.world.regions[index], self.get_limits());
+            let quantity_count = definition.quantities.len();
+            match self.world.packed_accounts.get(index) {
+                Some(accounts) => contents.validate_with_accounts(
+                    cell_count,
+                    quantity_count,
+                    limits,
+                    accounts.get_accounts().scan(..),
+                ),
+                None => contents.validate_within(cell_count, quantity_count, limits),
+            }
+            .map_err(|cause| anyhow!("region {region}: {cause}"))?;
         }
         Ok(())
     }

@@ -3,6 +3,49 @@ use crate::backup_file::{Backup, BackupHeader};
 
 const EXAMPLE: &str = include_str!("../../examples/import.jsonl");
 
+fn read_import(text: &[u8]) -> Result<ImportedWorld> {
+    read_large_import(text, Spilling::default())
+}
+
+#[test]
+fn spilling_changes_no_region_and_no_export() {
+    let mut lines = Vec::from_iter(EXAMPLE.lines().map(str::to_owned));
+    for id in 1000..1300 {
+        let region = id % 2;
+        lines.push(format!(
+            r#"{{"account": {{"id": {id}, "region": {region}, "balances": {{}}}}}}"#
+        ));
+        lines.extend(["first", "second"].map(|key| {
+            format!(r#"{{"state": {{"account": {id}, "key": "{key}", "value": "{id}"}}}}"#)
+        }));
+    }
+    fastrand::Rng::with_seed(1).shuffle(&mut lines);
+    let read_spilled = |text: &str| {
+        let mut spilling = Spilling::new(std::env::temp_dir());
+        spilling.max_resident_bytes = 10_000;
+        read_large_import(text.as_bytes(), spilling)
+    };
+    let text = lines.join("\n");
+    let worlds = [read_import(text.as_bytes()), read_spilled(&text)].map(Result::unwrap);
+    assert!(
+        worlds[1]
+            .regions
+            .iter()
+            .all(|region| region.accounts.is_empty())
+    );
+    for region in [0, 1].map(RegionId) {
+        let [first, second] = worlds
+            .each_ref()
+            .map(|world| world.build_region(region).unwrap());
+        assert_eq!(first, second);
+    }
+    let [first, second] = worlds.each_ref().map(|world| export_world(world).unwrap());
+    assert_eq!(first, second);
+    let duplicate = r#"{"state": {"account": 1000, "key": "first", "value": ""}}"#;
+    let error = read_spilled(&format!("{text}\n{duplicate}")).unwrap_err();
+    assert!(format!("{error:#}").contains("defined twice"), "{error:#}");
+}
+
 #[test]
 fn reads_every_kind_of_record() {
     let world = read_import(EXAMPLE.as_bytes()).unwrap();
@@ -234,9 +277,13 @@ fn export_may_exceed_the_limits_of_commands_as_arrivals_and_merges_do() {
 }
 
 fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
+    let file = crate::blob_file::BlobFile::create_temporary(&std::env::temp_dir())?;
     let encode_region = |&region| {
-        let snapshot = world.build_region(region).unwrap().encode_snapshot();
-        (region, snapshot.into())
+        let snapshot = world.build_region(region).unwrap().encode_with_blobs();
+        let start = file
+            .append_bytes(&snapshot.unwrap().pack().unwrap())
+            .unwrap();
+        (region, start..file.get_size())
     };
     let backup = Backup {
         header: BackupHeader {
@@ -249,7 +296,10 @@ fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
             regions: None,
             removed_regions: Default::default(),
         },
-        snapshots: world.region_indexes.keys().map(encode_region).collect(),
+        sections: world.region_indexes.keys().map(encode_region).collect(),
+        file,
+        format_version: zinc_flux::FORMAT_VERSION,
+        file_digest: Default::default(),
         topology: world.topology.clone(),
     };
     let mut text = Vec::new();

@@ -8,12 +8,16 @@ use zinc_flux::world::{
 };
 use zinc_flux::{Message, QuantityId, RegionContents, RegionId, RegionState};
 
+use super::spilling::PackedAccountList;
+
 #[derive(Debug, Default, PartialEq)]
 pub struct ImportedWorld {
     /// The graph, with each region's index in place of its ID.
     pub(super) definition: WorldDefinition,
     /// In order of ID.
     pub(super) regions: Vec<RegionContents>,
+    /// Empty, unless the accounts have left `regions` because of their size.
+    pub(super) packed_accounts: PackedAccountList,
     pub(super) region_indexes: BTreeMap<RegionId, usize>,
     pub(super) grid: Option<GridLayout>,
     pub(super) removed_regions: Option<RegionSet>,
@@ -119,8 +123,12 @@ impl ImportedWorld {
                 link.bounds[usize::from(quantity.0)] = bound;
             }
         }
-        let mut state = RegionState::new(&definition, self.regions[index].clone())
-            .with_context(|| format!("region {region}"))?;
+        let contents = self.regions[index].clone();
+        let mut state = match self.packed_accounts.get(index) {
+            Some(accounts) => accounts.clone().build_region(&definition, contents),
+            None => RegionState::new(&definition, contents),
+        }
+        .with_context(|| format!("region {region}"))?;
         for message in self.made_offers.get(&region).into_iter().flatten() {
             state.import_made_offer(message);
         }

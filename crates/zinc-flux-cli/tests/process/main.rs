@@ -9,6 +9,7 @@ mod harness;
 mod healing;
 mod input_errors;
 mod interruptions;
+mod large_state;
 mod lifecycle;
 mod operations;
 mod outdated_status;

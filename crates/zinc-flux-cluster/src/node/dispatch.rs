@@ -20,6 +20,7 @@ impl NodeCore {
             .relay
             .run_timers(context.replication.get_outbox_mut(), context.now.monotonic);
         self.context.run_request_timers();
+        self.release_idle_salvage_blobs();
         self.update_checkpoint_pause();
         self.regions.run_timers(&mut self.context)?;
         self.regions.report_departures(&mut self.context);

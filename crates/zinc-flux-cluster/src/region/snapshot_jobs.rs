@@ -5,7 +5,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use zinc_flux_ledger::{LazySnapshot, RegionState};
+use bytes::Bytes;
+use zinc_flux_blob::BlobError;
+use zinc_flux_ledger::{LazySnapshot, RegionId, RegionState};
 use zinc_flux_replication::SnapshotRequest;
 
 use crate::context::Context;
@@ -24,28 +26,45 @@ pub(super) enum SnapshotUse {
 pub(super) struct SnapshotJob {
     snapshot: LazySnapshot,
     snapshot_use: SnapshotUse,
+    /// The region and the epoch of a cut.
+    origin: (RegionId, u64),
+    /// The result of a read.
+    part: Option<Result<Bytes, BlobError>>,
 }
 
 impl SnapshotJob {
-    /// Does the job's work. It needs no lock.
-    pub fn encode(&self) {
-        self.snapshot.encode();
+    /// Does the job's work, unless it is done. It needs no lock.
+    pub fn encode(&mut self) {
+        let result = self.snapshot.encode_with_blobs();
+        if let (SnapshotUse::Read(_, range), None) = (&self.snapshot_use, &self.part) {
+            self.part = Some(result.and_then(|snapshot| snapshot.read_packed_range(range.clone())));
+        }
     }
 
-    pub fn finish(self, context: &mut Context) {
-        let bytes = self.snapshot.encode();
-        match self.snapshot_use {
-            SnapshotUse::Replication(request) => {
-                context.replication.provide_snapshot(request, bytes.clone())
+    pub fn finish(mut self, context: &mut Context) {
+        self.encode();
+        match (self.snapshot_use, self.part) {
+            (SnapshotUse::Replication(request), _) => {
+                let snapshot = self
+                    .snapshot
+                    .encode_with_blobs()
+                    .and_then(|snapshot| snapshot.pack());
+                context
+                    .replication
+                    .provide_snapshot(request, snapshot.expect("the blobs are in memory"))
             }
-            SnapshotUse::Retention => {}
-            SnapshotUse::Read(reply_to, range) => {
-                let part = bytes.slice(range.start.min(bytes.len())..range.end.min(bytes.len()));
+            (SnapshotUse::Read(reply_to, ..), Some(Ok(part))) => {
                 context.respond(
                     reply_to,
                     Ok(Response::Region(RegionResponse::Snapshot(part))),
                 );
             }
+            (SnapshotUse::Read(reply_to, _), Some(Err(error))) => {
+                let (region, epoch) = self.origin;
+                tracing::error!(region = region.0, epoch, %error, "cannot read the snapshot of a cut");
+                context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
+            }
+            _ => {}
         }
     }
 }
@@ -64,10 +83,22 @@ impl SnapshotJobs {
         snapshot: LazySnapshot,
         snapshot_use: SnapshotUse,
     ) {
+        self.queue_job(context, snapshot, snapshot_use, Default::default());
+    }
+
+    fn queue_job(
+        &mut self,
+        context: &mut Context,
+        snapshot: LazySnapshot,
+        snapshot_use: SnapshotUse,
+        origin: (RegionId, u64),
+    ) {
         let is_small = snapshot.estimate_bytes() < context.config.min_snapshot_job_bytes;
         let job = SnapshotJob {
             snapshot,
             snapshot_use,
+            origin,
+            part: None,
         };
         if is_small {
             job.finish(context);
@@ -86,7 +117,7 @@ impl SnapshotJobs {
     ) {
         let (region, cut) = (state.get_id(), state.get_cut(epoch).ok());
         if let Some(snapshot) = cut.and_then(|cut| cut.snapshot.clone()) {
-            self.start_job(context, snapshot, snapshot_use);
+            self.queue_job(context, snapshot, snapshot_use, (region, epoch));
         } else if let SnapshotUse::Read(reply_to, _) = snapshot_use {
             context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
         }

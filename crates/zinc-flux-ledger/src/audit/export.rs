@@ -103,13 +103,22 @@ impl Serialize for DecimalCell {
 
 /// Like [`ExportLine::from_snapshot`], for serialization only. It allocates no string per cell.
 pub fn build_export_line(epoch: u64, snapshot: &[u8]) -> Result<impl Serialize, DecodeError> {
-    ExportLine::convert_snapshot(epoch, snapshot, |&value| DecimalCell(value))
+    Ok(build_state_export_line(
+        epoch,
+        RegionState::decode_cut_snapshot(snapshot)?,
+    ))
+}
+
+/// Like [`build_export_line`], for the decoded snapshot of a cut.
+pub fn build_state_export_line(epoch: u64, state: RegionState) -> impl Serialize {
+    ExportLine::convert_state(epoch, state, |&value| DecimalCell(value))
 }
 
 impl ExportLine {
     /// Builds the line of one region from its encoded state in the cut at `epoch`.
     pub fn from_snapshot(epoch: u64, snapshot: &[u8]) -> Result<Self, DecodeError> {
-        Self::convert_snapshot(epoch, snapshot, u64::to_string)
+        let state = RegionState::decode_cut_snapshot(snapshot)?;
+        Ok(Self::convert_state(epoch, state, u64::to_string))
     }
 
     /// Builds the line of one region in the cut at `epoch`. `quantity_names` is indexed by
@@ -129,12 +138,7 @@ impl ExportLine {
 }
 
 impl<Cell> ExportLine<Cell> {
-    fn convert_snapshot(
-        epoch: u64,
-        snapshot: &[u8],
-        convert_cell: impl Fn(&u64) -> Cell,
-    ) -> Result<Self, DecodeError> {
-        let state = RegionState::decode_cut_snapshot(snapshot)?;
+    fn convert_state(epoch: u64, state: RegionState, convert_cell: impl Fn(&u64) -> Cell) -> Self {
         let names: Vec<_> = state
             .get_quantities()
             .iter()
@@ -142,13 +146,7 @@ impl<Cell> ExportLine<Cell> {
             .collect();
         let (report, contents) = (state.build_cut_report(), state.get_cut_contents());
         drop(state);
-        Ok(Self::convert_cut(
-            epoch,
-            &report,
-            &contents,
-            &names,
-            convert_cell,
-        ))
+        Self::convert_cut(epoch, &report, &contents, &names, convert_cell)
     }
 
     fn convert_cut(

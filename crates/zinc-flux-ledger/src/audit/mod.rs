@@ -12,7 +12,10 @@ mod result;
 mod tests;
 
 pub use auditor::{CutAuditor, audit_cut};
-pub use export::{DeliveryExport, ExportLine, InboundExport, OutboundExport, build_export_line};
+pub use export::{
+    DeliveryExport, ExportLine, InboundExport, OutboundExport, build_export_line,
+    build_state_export_line,
+};
 pub(crate) use report::add_totals;
 pub use report::{
     CutContents, CutReport, DeliveryCut, InboundCut, OutboundCut, ReasonTotal, RetiredTotals,

@@ -30,8 +30,21 @@ pub const SALVAGE_REASON: &str = "salvage";
 pub struct RegionLog {
     /// The state after the records that the replica knows to be committed.
     pub snapshot: Bytes,
+    /// The blobs that `snapshot` refers to. They travel separately.
+    #[serde(skip)]
+    pub blobs: Vec<zinc_flux_blob::Blob>,
     /// The index and contents of each later record.
     pub records: Vec<(u64, Bytes)>,
+}
+
+impl RegionLog {
+    /// Decodes the snapshot.
+    pub fn decode_state(&self) -> std::result::Result<RegionState, crate::DecodeError> {
+        RegionState::decode_with_blobs(&zinc_flux_blob::Snapshot {
+            data: self.snapshot.clone(),
+            blobs: self.blobs.clone(),
+        })
+    }
 }
 
 /// The surviving logs, and what the directory knows about their regions.

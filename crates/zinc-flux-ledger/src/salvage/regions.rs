@@ -24,7 +24,8 @@ fn build_log_error(region: RegionId, cause: impl ToString) -> ReconcileLogsError
 }
 
 fn replay_log(region: RegionId, log: &RegionLog, is_damaged: bool) -> Result<RegionState> {
-    let mut state = RegionState::decode_snapshot(&log.snapshot)
+    let mut state = log
+        .decode_state()
         .map_err(|error| build_log_error(region, error))?;
     if state.get_id() != region {
         let cause = format!("it holds region {}", state.get_id());

@@ -20,6 +20,27 @@ impl RegionContents {
         quantity_count: usize,
         limits: ContentLimits,
     ) -> Result<(), String> {
+        self.validate_with_accounts(
+            cell_count,
+            quantity_count,
+            limits,
+            self.accounts.iter().map(|(&id, account)| (id, account)),
+        )
+    }
+
+    /// Like [`validate_within`](Self::validate_within), for a region that has `accounts` in place of its own.
+    pub fn validate_with_accounts(
+        &self,
+        cell_count: u32,
+        quantity_count: usize,
+        limits: ContentLimits,
+        accounts: impl Iterator<
+            Item = (
+                crate::AccountId,
+                impl std::ops::Deref<Target = crate::Account>,
+            ),
+        >,
+    ) -> Result<(), String> {
         check_size("the column count", self.columns.len(), quantity_count)?;
         if let Some(column) = self
             .columns
@@ -32,7 +53,9 @@ impl RegionContents {
             ));
         }
         let (mut balance_count, mut state_bytes) = (0, validate_state(&self.state)?);
-        for (id, account) in &self.accounts {
+        let mut account_count = 0;
+        for (id, account) in accounts {
+            account_count += 1;
             if let Some(quantity) = account
                 .balances
                 .keys()
@@ -45,7 +68,8 @@ impl RegionContents {
             if account.offers.count_offers() > 0 {
                 return Err(format!("account {id} has offers; a new account has none"));
             }
-            let byte_count = validate_state(&account.state)?;
+            let state = (account.state.load_copy()).map_err(|error| error.to_string())?;
+            let byte_count = validate_state(&state)?;
             check_size(
                 "an account's state bytes",
                 byte_count,
@@ -54,11 +78,7 @@ impl RegionContents {
             balance_count += account.balances.len();
             state_bytes += byte_count;
         }
-        check_size(
-            "the account count",
-            self.accounts.len(),
-            limits.account_count,
-        )?;
+        check_size("the account count", account_count, limits.account_count)?;
         check_size("the balance count", balance_count, limits.balance_count)?;
         check_size(
             "the region's state bytes",

@@ -173,10 +173,18 @@ impl RegionState {
     /// A cut has no unlogged flow, so the writes since its checkpoints are exact modulo 2^64. They
     /// are folded into the cells, because in format 2 they can exceed the signed range.
     pub fn decode_cut_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        let mut state = Self::decode_snapshot(snapshot)?;
-        let result = state.fields.settle_fields(&state.links);
-        result.map_err(|_| DecodeError::UnbalancedCells { region: state.id })?;
-        Ok(state)
+        Self::decode_snapshot(snapshot)?.settle_cut()
+    }
+
+    /// Like [`decode_cut_snapshot`](Self::decode_cut_snapshot), for blobs that may be in a file.
+    pub fn decode_cut_with_blobs(snapshot: &zinc_flux_blob::Snapshot) -> Result<Self, DecodeError> {
+        Self::decode_with_blobs(snapshot)?.settle_cut()
+    }
+
+    fn settle_cut(mut self) -> Result<Self, DecodeError> {
+        let result = self.fields.settle_fields(&self.links);
+        result.map_err(|_| DecodeError::UnbalancedCells { region: self.id })?;
+        Ok(self)
     }
 
     /// Returns the raw balances of this state. For an export, decode a [`Cut::snapshot`] first.

@@ -4,9 +4,8 @@
 //! next writes it. Later records therefore never change the result.
 
 use std::fmt;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 
-use bytes::Bytes;
 use zinc_flux_blob::{BlobError, Snapshot};
 
 type Encoder = Box<dyn FnOnce() -> Result<Snapshot, BlobError> + Send>;
@@ -16,7 +15,6 @@ type Encoder = Box<dyn FnOnce() -> Result<Snapshot, BlobError> + Send>;
 #[derive(Clone)]
 pub struct LazySnapshot {
     result: Arc<LazyLock<Result<Snapshot, BlobError>, Encoder>>,
-    packed_form: Arc<OnceLock<Bytes>>,
     estimated_bytes: usize,
 }
 
@@ -24,7 +22,6 @@ impl LazySnapshot {
     pub(super) fn new(estimated_bytes: usize, encoder: Encoder) -> Self {
         Self {
             result: Arc::new(LazyLock::new(encoder)),
-            packed_form: Arc::default(),
             estimated_bytes,
         }
     }
@@ -32,18 +29,6 @@ impl LazySnapshot {
     /// Returns the snapshot. The first call encodes it, and concurrent ones wait for that.
     pub fn encode_with_blobs(&self) -> Result<&Snapshot, BlobError> {
         (**self.result).as_ref().map_err(BlobError::clone)
-    }
-
-    /// Returns the [packed](Snapshot::pack) form of the snapshot.
-    ///
-    /// # Panics
-    ///
-    /// Panics if a blob is unreadable.
-    pub fn encode(&self) -> &Bytes {
-        self.packed_form.get_or_init(|| {
-            (self.encode_with_blobs().and_then(Snapshot::pack))
-                .unwrap_or_else(|error| panic!("a snapshot is unreadable: {error}"))
-        })
     }
 
     /// Returns the approximate size, blobs included, without encoding anything.

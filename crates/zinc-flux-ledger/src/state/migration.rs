@@ -3,13 +3,14 @@
 //! Invariant: whatever is in transit at the cut appears exactly once: in its destination cell, as an
 //! account of its destination region, or as a message.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::message::{Message, MessageKind};
 use super::{Link, Payload, RegionState};
 use crate::world::WorldTopology;
 use crate::{
-    Account, AccountId, LostOffer, MadeOffer, OfferId, QuantityId, RegionContents, RegionId,
+    Account, AccountId, LostOffer, MadeOffer, OfferId, Offers, QuantityId, RegionContents, RegionId,
 };
 
 /// Why a cut cannot become the contents of a new world.
@@ -31,7 +32,11 @@ pub enum MigrationError {
 /// The regions of one balanced cut, with every account at its destination.
 pub struct SettledCut<'a> {
     states: &'a BTreeMap<RegionId, RegionState>,
-    accounts: BTreeMap<(RegionId, AccountId), &'a Account>,
+    /// The accounts in transit.
+    arriving_accounts: BTreeMap<(RegionId, AccountId), &'a Account>,
+    /// Those of each account that has any, in transit or not.
+    offers: BTreeMap<(RegionId, AccountId), Offers>,
+    /// The region of each account in `offers`.
     account_regions: BTreeMap<AccountId, RegionId>,
     messages: Vec<&'a Message>,
     duplicate_accounts: BTreeSet<AccountId>,
@@ -57,13 +62,16 @@ impl<'a> SettledCut<'a> {
         let mut cut = Self {
             duplicate_accounts: BTreeSet::new(),
             states,
-            accounts: BTreeMap::new(),
+            arriving_accounts: BTreeMap::new(),
+            offers: BTreeMap::new(),
             account_regions: BTreeMap::new(),
             messages: Vec::new(),
         };
+        let mut ids = Vec::new();
         for (&region, state) in states {
-            for (&id, account) in state.get_accounts() {
-                cut.add_account(region, id, account);
+            for (id, account) in state.get_accounts().scan(..) {
+                ids.push(id);
+                cut.add_offers(region, id, &account);
             }
             cut.messages
                 .extend(state.held_messages.get_messages().values());
@@ -94,13 +102,31 @@ impl<'a> SettledCut<'a> {
                 }
             }
         }
+        ids.extend(cut.arriving_accounts.keys().map(|&(_, id)| id));
+        ids.sort_unstable();
+        let copies = ids
+            .chunk_by(PartialEq::eq)
+            .filter(|copies| copies.len() > 1);
+        cut.duplicate_accounts
+            .extend(copies.map(|copies| copies[0]));
         cut
     }
 
     fn add_account(&mut self, region: RegionId, id: AccountId, account: &'a Account) {
-        self.accounts.insert((region, id), account);
-        if self.account_regions.insert(id, region).is_some() {
+        if self
+            .arriving_accounts
+            .insert((region, id), account)
+            .is_some()
+        {
             self.duplicate_accounts.insert(id);
+        }
+        self.add_offers(region, id, account);
+    }
+
+    fn add_offers(&mut self, region: RegionId, id: AccountId, account: &Account) {
+        if account.offers.count_offers() > 0 {
+            self.offers.insert((region, id), account.offers.clone());
+            self.account_regions.insert(id, region);
         }
     }
 
@@ -118,8 +144,8 @@ impl<'a> SettledCut<'a> {
             _ => None,
         }));
         let mut lost_offers = Vec::new();
-        for (&(region, account), contents) in &cut.accounts {
-            for (&offer, &MadeOffer { to_account, .. }) in contents.offers.get_made() {
+        for (&(region, account), offers) in &cut.offers {
+            for (&offer, &MadeOffer { to_account, .. }) in offers.get_made() {
                 let has_duplicate = [account, to_account]
                     .iter()
                     .any(|id| cut.duplicate_accounts.contains(id));
@@ -149,23 +175,50 @@ impl<'a> SettledCut<'a> {
         region: RegionId,
         quantity_count: u16,
     ) -> Result<RegionContents, MigrationError> {
+        let accounts = self.iter_accounts(region);
+        Ok(RegionContents {
+            accounts: accounts
+                .map(|(id, account)| (id, account.into_owned()))
+                .collect(),
+            ..self.build_contents_without_accounts(region, quantity_count)?
+        })
+    }
+
+    /// Like [`build_contents`](Self::build_contents), for a caller that uses [`iter_accounts`](Self::iter_accounts).
+    pub fn build_contents_without_accounts(
+        &self,
+        region: RegionId,
+        quantity_count: u16,
+    ) -> Result<RegionContents, MigrationError> {
         let state = &self.states[&region];
         let columns =
             (0..quantity_count).map(|quantity| self.build_column(state, QuantityId(quantity)));
-        let accounts = self
-            .accounts
-            .range((region, AccountId(0))..=(region, AccountId(u64::MAX)));
-        let accounts = accounts.map(|(&(_, id), &account)| {
-            let mut account = account.clone();
-            account
-                .offers
-                .update_maps(|maps| (maps.received, maps.made) = Default::default());
-            (id, account)
-        });
         Ok(RegionContents {
             columns: columns.collect::<Result<_, _>>()?,
-            accounts: accounts.collect(),
+            accounts: BTreeMap::new(),
             state: state.get_application_state().clone(),
+        })
+    }
+
+    /// Iterates over the accounts of [`build_contents`](Self::build_contents) in order, in constant memory.
+    pub fn iter_accounts(
+        &self,
+        region: RegionId,
+    ) -> impl Iterator<Item = (AccountId, Cow<'a, Account>)> {
+        let states = self.states;
+        let mut residents = states[&region].get_accounts().scan(..).peekable();
+        let mut arrivals = (self.arriving_accounts)
+            .range((region, AccountId(0))..=(region, AccountId(u64::MAX)))
+            .map(|(&(_, id), &account)| (id, Cow::Borrowed(account)))
+            .peekable();
+        std::iter::from_fn(move || {
+            let is_next =
+                |(id, _): &(AccountId, _)| residents.peek().is_none_or(|resident| *id < resident.0);
+            let (id, mut account) = arrivals.next_if(is_next).or_else(|| residents.next())?;
+            if account.offers.count_offers() > 0 {
+                account.to_mut().offers = Offers::default();
+            }
+            Some((id, account))
         })
     }
 
@@ -205,25 +258,23 @@ impl<'a> SettledCut<'a> {
 
     /// Returns every open offer and undelivered payment. An offer that is being cancelled has expired.
     pub fn list_messages(&self) -> Vec<Message> {
-        let received_offers =
-            self.accounts
+        let received_offers = self.offers.iter().flat_map(|(&(_, to_account), offers)| {
+            offers
+                .get_received()
                 .iter()
-                .flat_map(|(&(_, to_account), account)| {
-                    account.offers.get_received().iter().map(
-                        move |(&(from_account, offer), terms)| Message {
-                            from_account,
-                            to_account,
-                            kind: MessageKind::Offer {
-                                offer,
-                                nonce: terms.nonce,
-                                from_region: terms.from_region,
-                                take: terms.take.clone(),
-                                expiry_unix_ms: terms.expiry_unix_ms,
-                            },
-                            assets: terms.give.clone(),
-                        },
-                    )
-                });
+                .map(move |(&(from_account, offer), terms)| Message {
+                    from_account,
+                    to_account,
+                    kind: MessageKind::Offer {
+                        offer,
+                        nonce: terms.nonce,
+                        from_region: terms.from_region,
+                        take: terms.take.clone(),
+                        expiry_unix_ms: terms.expiry_unix_ms,
+                    },
+                    assets: terms.give.clone(),
+                })
+        });
         let mut messages =
             Vec::from_iter(received_offers.chain(self.messages.iter().copied().cloned()));
         for message in &mut messages {
@@ -233,8 +284,7 @@ impl<'a> SettledCut<'a> {
                 ..
             } = &mut message.kind
                 && let Some(&region) = self.account_regions.get(&message.from_account)
-                && let Some(made_offer) = self.accounts[&(region, message.from_account)]
-                    .offers
+                && let Some(made_offer) = self.offers[&(region, message.from_account)]
                     .get_made()
                     .get(offer)
                 && made_offer.is_cancelling

@@ -26,7 +26,8 @@ fn frame_from_after_the_cut_is_credited_after_the_receivers_marker() {
     );
     let cut = world.regions[1].state.get_cut(marker.epoch).unwrap();
     let state_at_cut =
-        RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap().encode()).unwrap();
+        RegionState::decode_with_blobs(cut.snapshot.as_ref().unwrap().encode_with_blobs().unwrap())
+            .unwrap();
     assert_eq!(state_at_cut.get_cut_contents().cells[0][0], 1000);
     assert_eq!(state_at_cut.build_cut_report(), *cut.report);
 }
@@ -81,7 +82,10 @@ fn overlapping_snapshots_outlast_later_audits() {
     }
     for epoch in snapshot_epochs {
         let cut = region.state.get_cut(epoch).unwrap();
-        let state = RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap().encode()).unwrap();
+        let state = RegionState::decode_with_blobs(
+            cut.snapshot.as_ref().unwrap().encode_with_blobs().unwrap(),
+        )
+        .unwrap();
         assert_eq!(state.get_epoch(), epoch);
     }
     assert_eq!(region.state.get_cut(9), Err(CutError::Evicted { epoch: 9 }));
@@ -108,7 +112,8 @@ fn restored_world_delivers_the_escrow_of_its_cut() {
             .snapshot
             .as_ref()
             .unwrap();
-        region.state = RegionState::decode_snapshot(snapshot.encode()).unwrap();
+        region.state =
+            RegionState::decode_with_blobs(snapshot.encode_with_blobs().unwrap()).unwrap();
         region.state.reset_for_restore();
         region.fail_over();
     }
@@ -138,5 +143,5 @@ fn captured_snapshot_excludes_later_records() {
     region.get_leader().checkpoint_fields();
     region.commit_all();
     assert_ne!(region.state.encode_snapshot(), expected);
-    assert_eq!(*captured.encode(), expected);
+    assert_eq!(captured.encode_with_blobs().unwrap().data, expected);
 }

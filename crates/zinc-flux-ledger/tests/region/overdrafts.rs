@@ -149,8 +149,11 @@ fn backup_cut_and_cell_read_show_the_live_values() {
         .snapshot
         .as_ref()
         .unwrap()
-        .encode();
-    let state = RegionState::decode_snapshot(snapshot).unwrap();
+        .encode_with_blobs()
+        .unwrap()
+        .data
+        .clone();
+    let state = RegionState::decode_snapshot(&snapshot).unwrap();
     assert_eq!(state.get_cut_contents().cells[0], expected);
 
     let region = &mut defer_flow().regions[0];

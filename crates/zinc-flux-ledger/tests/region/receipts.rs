@@ -105,6 +105,7 @@ impl Stream {
         let logs = [&self.sender.state, &self.receiver.state].map(|state| {
             let log = RegionLog {
                 snapshot: state.encode_snapshot().into(),
+                blobs: Vec::new(),
                 records: Vec::new(),
             };
             (state.get_id(), log)

@@ -48,7 +48,14 @@ fn cut_in_the_record_of_a_large_write_can_be_restored() {
     region.commit_all();
     let (expected, cut) = (region.get_ore(), region.state.get_cut(1).unwrap().clone());
     assert_eq!(expected[5], LARGE_AMOUNT + INITIAL_BALANCE);
-    region.restore_snapshot(cut.snapshot.unwrap().encode());
+    region.restore_snapshot(
+        &cut.snapshot
+            .unwrap()
+            .encode_with_blobs()
+            .unwrap()
+            .pack()
+            .unwrap(),
+    );
     region.commit_all();
     assert_eq!(region.get_ore(), expected);
 }

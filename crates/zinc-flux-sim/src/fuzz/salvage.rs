@@ -17,6 +17,7 @@ pub fn fuzz_salvage(input: &[u8]) {
     let ((peer_state, _), edits) = select_sample(&LEDGER_SAMPLES.frames, input);
     let build_log = |state: &RegionState| RegionLog {
         snapshot: state.encode_snapshot().into(),
+        blobs: Vec::new(),
         records: Vec::new(),
     };
     let mut log = build_log(state);
@@ -25,7 +26,7 @@ pub fn fuzz_salvage(input: &[u8]) {
     drop(SalvageRequest::decode(edits));
     drop(SalvageResponse::decode(edits));
     drop(SalvageResponse::decode(
-        &[&[REGION_RESPONSE_TAG], &encoded_log[..]].concat(),
+        &[&[REGION_RESPONSE_TAG], &encoded_log[..], &[0]].concat(),
     ));
 
     let Ok(log) = postcard::from_bytes(&encoded_log) else {

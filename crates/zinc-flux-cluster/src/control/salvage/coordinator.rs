@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use zinc_flux_blob::{Blob, BlobReference};
 use zinc_flux_ledger::salvage::{AdjustmentCause, ReconcileLogsError, RegionLog};
 use zinc_flux_ledger::{RegionId, WorldId};
 use zinc_flux_replication::{GroupId, NodeId};
@@ -21,6 +22,9 @@ use crate::message::MemberState;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A node whose disk has not stored the freeze after this many polls is not read.
 const MAX_SYNC_POLL_COUNT: u32 = 200;
+/// The size of the blobs that one request reads, unless a single one is larger.
+const BLOB_REQUEST_BYTES: usize = 4 << 20;
+const CONCURRENT_BLOB_REQUEST_COUNT: usize = 16;
 
 /// How a salvage reaches the nodes, each of them directly.
 #[expect(async_fn_in_trait, reason = "a salvage runs on its caller's task")]
@@ -37,6 +41,11 @@ pub trait SalvageNetwork {
 
     /// Announces a member that the caller has not listed, with the URL that it advertises.
     fn add_member(&mut self, _node: NodeId, _http_url: &str) {}
+
+    /// Receives each blob that was read. It may move the contents out of memory.
+    fn store_blob(&mut self, _blob: &Blob) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 /// Why a salvage has no result.
@@ -45,6 +54,8 @@ pub trait SalvageNetwork {
 pub enum SalvageError {
     #[error("no node could be read; node {node}: {cause}")]
     NoNode { node: NodeId, cause: String },
+    #[error("cannot store the regions' contents: {0}")]
+    Storage(String),
     #[error("none of the nodes that answered has a world whose creation is complete")]
     NoWorld,
     #[error("the nodes belong to the unrelated worlds {0} and {1}; list those of one")]
@@ -476,6 +487,54 @@ impl<N: SalvageNetwork> Salvage<N> {
         Ok((logs, directory))
     }
 
+    /// Reads the blobs that the last `ReadLog` of `group` named. Returns `None` after marking `node` as unread.
+    async fn read_blobs(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        references: &[BlobReference],
+    ) -> Result<Option<Vec<Blob>>, SalvageError> {
+        let (mut requests, mut start, mut size_bytes) = (Vec::new(), 0, 0);
+        for (end, reference) in (1..).zip(references) {
+            size_bytes += reference.size_bytes as usize;
+            if size_bytes >= BLOB_REQUEST_BYTES || end as usize == references.len() {
+                requests.push((node, RequestKind::ReadBlobs(group, start, end)));
+                (start, size_bytes) = (end, 0);
+            }
+        }
+        let mut blobs = Vec::new();
+        for requests in requests.chunks(CONCURRENT_BLOB_REQUEST_COUNT) {
+            if !self.surveys.contains_key(&node) {
+                return Ok(None);
+            }
+            let convert = |response| match response {
+                ResponseKind::Blobs(contents) => Some(contents),
+                _ => None,
+            };
+            for contents in self.read_contents(requests.to_vec(), convert).await {
+                let Some(contents) = contents else {
+                    return Ok(None);
+                };
+                for blob in contents.into_iter().map(Blob::new) {
+                    (self.network.store_blob(&blob)).map_err(SalvageError::Storage)?;
+                    blobs.push(blob);
+                }
+            }
+        }
+        if !blobs
+            .iter()
+            .map(Blob::get_reference)
+            .eq(references.iter().copied())
+        {
+            self.mark_unread(
+                node,
+                format!("another salvage is reading its group {group}"),
+            );
+            return Ok(None);
+        }
+        Ok(Some(blobs))
+    }
+
     async fn read_world(&mut self, accepts_data_loss: bool) -> Result<SalvagedWorld, SalvageError> {
         let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog)>::new();
         // Each repetition follows the loss of a node or the deletion of a replica.
@@ -491,13 +550,21 @@ impl<N: SalvageNetwork> Salvage<N> {
                 .iter()
                 .map(|&(&id, log)| (log.node, RequestKind::ReadLog(id)));
             let convert = |response| match response {
-                ResponseKind::Region(log) => Some(log),
+                ResponseKind::Region(log, references) => Some((log, references)),
                 _ => None,
             };
             let responses = self.read_contents(requests.collect(), convert).await;
-            let is_complete = responses.iter().all(Option::is_some);
-            for ((group, chosen_log), log) in groups.into_iter().zip(responses) {
-                logs.extend(log.map(|log| (RegionId(group.0), (chosen_log.node, log))));
+            let mut is_complete = true;
+            for ((&group, chosen_log), response) in groups.into_iter().zip(responses) {
+                if let Some((log, references)) = response
+                    && let Some(blobs) =
+                        self.read_blobs(chosen_log.node, group, &references).await?
+                {
+                    let log = RegionLog { blobs, ..log };
+                    logs.insert(RegionId(group.0), (chosen_log.node, log));
+                } else {
+                    is_complete = false;
+                }
             }
             if is_complete {
                 let logs = logs.into_iter().map(|(id, (_, log))| (id, log)).collect();

@@ -29,6 +29,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(in crate::control) struct FreezeState {
     record: Option<Freeze>,
+    pub retained_blobs: super::blobs::RetainedBlobs,
     next_round_time: Duration,
     next_notice_times: FxHashMap<NodeId, Duration>,
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zinc_flux_blob::BlobReference;
 use zinc_flux_ledger::salvage::{PendingAddition, RegionLog};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{RegionId, WorldId};
@@ -24,6 +26,8 @@ pub(super) enum RequestKind {
     ReadView,
     /// Returns `Directory` or `Region`, from the whole log of the node's replica.
     ReadLog(GroupId),
+    /// Returns `Blobs`: those from the first index to the second, exclusive, of the group's last `ReadLog`.
+    ReadBlobs(GroupId, u32, u32),
 }
 
 /// The answer to a [`SalvageRequest`].
@@ -34,13 +38,14 @@ pub struct SalvageResponse(pub(super) ResponseKind);
 pub(super) enum ResponseKind {
     Survey(Box<NodeSurvey>),
     Directory(Box<DirectorySummary>),
-    Region(RegionLog),
+    Region(RegionLog, Vec<BlobReference>),
     Refusal(String),
+    Blobs(Vec<Bytes>),
 }
 
 impl SalvageRequest {
     /// Returns the bytes for [`decode`](Self::decode).
-    pub fn encode(&self) -> bytes::Bytes {
+    pub fn encode(&self) -> Bytes {
         encode_value(self)
     }
 
@@ -57,7 +62,7 @@ impl SalvageRequest {
 
 impl SalvageResponse {
     /// Returns the bytes for [`decode`](Self::decode).
-    pub fn encode(&self) -> bytes::Bytes {
+    pub fn encode(&self) -> Bytes {
         encode_value(self)
     }
 

@@ -9,6 +9,7 @@
 //! | [`NodeCore::handle_salvage_request`](crate::NodeCore::handle_salvage_request) | A node's side |
 //! | [`Freeze`] | The durable record that stops a node |
 
+mod blobs;
 mod coordinator;
 mod freeze;
 mod message;

@@ -2,15 +2,46 @@
 //!
 //! Invariant: it answers from the node's own memory and disk, so it needs no quorum and no peer.
 
+use zinc_flux_blob::{Blob, BlobError};
 use zinc_flux_ledger::salvage::RegionLog;
 use zinc_flux_ledger::{LazySnapshot, RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, RejoinStatus};
 
+use super::blobs::BlobTable;
 use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
 use super::{DirectorySummary, Freeze, SalvageRequest, SalvageResponse};
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{NodeDescriptor, ShardId};
 use crate::{NodeCore, Now};
+
+/// Completes the `response` to `request` with what takes time to encode or to read.
+fn complete_response(
+    request: RequestKind,
+    response: ResponseKind,
+    snapshot: Option<LazySnapshot>,
+    table: &BlobTable,
+) -> Result<ResponseKind, BlobError> {
+    Ok(match (request, response, snapshot) {
+        (RequestKind::ReadLog(group), ResponseKind::Region(mut log, _), Some(snapshot)) => {
+            let snapshot = snapshot.encode_with_blobs()?;
+            table.lock_table().insert(group, snapshot.blobs.clone());
+            let manifest = snapshot.to_manifest();
+            log.snapshot = manifest.data;
+            ResponseKind::Region(log, manifest.references)
+        }
+        (RequestKind::ReadBlobs(group, start, end), refusal, _) => {
+            let blobs = (table.lock_table().get(&group))
+                .and_then(|blobs| Some(blobs.get(start as usize..end as usize)?.to_vec()));
+            match blobs {
+                Some(blobs) => {
+                    ResponseKind::Blobs(blobs.iter().map(Blob::read).collect::<Result<_, _>>()?)
+                }
+                None => refusal,
+            }
+        }
+        (_, response, _) => response,
+    })
+}
 
 impl NodeCore {
     /// Executes `request`; call [`process`](Self::process) next. The result builds the response, which
@@ -21,7 +52,7 @@ impl NodeCore {
         request: SalvageRequest,
     ) -> impl FnOnce() -> SalvageResponse + Send + use<> {
         let mut snapshot: Option<LazySnapshot> = None;
-        let mut response = match request.0 {
+        let response = match request.0 {
             RequestKind::Survey(freeze) => {
                 if let Some(freeze) = freeze {
                     self.merge_freeze(now, freeze);
@@ -38,13 +69,19 @@ impl NodeCore {
                 self.read_log(group, &mut snapshot)
                     .unwrap_or_else(ResponseKind::Refusal)
             }
+            RequestKind::ReadBlobs(group, ..) => ResponseKind::Refusal(format!(
+                "the node no longer has those blobs of group {group}"
+            )),
         };
+        let table = (self.control.freeze.retained_blobs).renew_table(now.monotonic);
         move || {
-            if let (ResponseKind::Region(log), Some(snapshot)) = (&mut response, snapshot) {
-                log.snapshot = snapshot.encode().clone();
-            }
-            SalvageResponse(response)
+            let result = complete_response(request.0, response, snapshot, &table);
+            SalvageResponse(result.unwrap_or_else(|error| ResponseKind::Refusal(error.to_string())))
         }
+    }
+
+    pub(crate) fn release_idle_salvage_blobs(&mut self) {
+        (self.control.freeze.retained_blobs).release_idle_table(self.context.now.monotonic);
     }
 
     /// Stores `freeze`, unless the node has a greater one.
@@ -75,10 +112,14 @@ impl NodeCore {
         let state = (self.get_region_state(RegionId(group.0))).ok_or_else(describe_absence)?;
         *snapshot = Some(state.capture_snapshot());
         let entries = replication.iter_undelivered_entries(group);
-        Ok(ResponseKind::Region(RegionLog {
-            snapshot: Default::default(),
-            records: entries.map(|(index, data)| (index, data.clone())).collect(),
-        }))
+        Ok(ResponseKind::Region(
+            RegionLog {
+                snapshot: Default::default(),
+                blobs: Vec::new(),
+                records: entries.map(|(index, data)| (index, data.clone())).collect(),
+            },
+            Vec::new(),
+        ))
     }
 
     fn build_survey(&self) -> NodeSurvey {

@@ -172,7 +172,7 @@ pub(super) fn build_world(
 
 /// Returns the regions and borders of the world's grid, or none if it has no grid.
 fn generate_grid(world: &WorldSummary, logs: &BTreeMap<RegionId, RegionLog>) -> WorldDefinition {
-    let state = (logs.values()).find_map(|log| RegionState::decode_snapshot(&log.snapshot).ok());
+    let state = (logs.values()).find_map(|log| log.decode_state().ok());
     let fallback_rate = TickRate::from_hz(FALLBACK_TICK_HZ).expect("the rate is valid");
     let tick_rate = state.map_or(fallback_rate, |state| state.get_tick_rate());
     // The initial borders need no room for later quantities.

@@ -92,22 +92,38 @@ pub async fn get_region_cut(
     }))
 }
 
+/// A part of a snapshot.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SnapshotQuery {
+    /// The first byte. The default is 0.
+    offset: Option<usize>,
+    /// The most bytes to return. Fewer mark the end of the snapshot.
+    max_bytes: Option<usize>,
+}
+
 /// Returns the region's encoded state at a recent audit with `retains_state`.
-#[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}/snapshot",
+#[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}/snapshot", params(SnapshotQuery),
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn read_cut_snapshot(
     Extension(session): Extension<Session>,
     Path((region, epoch)): Path<(u32, u64)>,
+    Query(query): Query<SnapshotQuery>,
 ) -> ApiResult<impl IntoResponse> {
-    let first_part = read_snapshot_part(&session, region, epoch, 0).await?;
+    let start = query.offset.unwrap_or(0);
+    let end = start.saturating_add(query.max_bytes.unwrap_or(usize::MAX));
+    let first_part = read_snapshot_part(&session, region, epoch, start..end).await?;
     let body = if first_part.len() < MAX_SNAPSHOT_PART_BYTES {
         Body::from(first_part)
     } else {
         let permit = session.server.streams.reserve_amount(1)?;
         let later_parts = stream::try_unfold(
-            (session, permit, first_part.len()),
+            (session, permit, start + first_part.len()),
             move |(session, permit, offset)| async move {
-                let part = read_snapshot_part(&session, region, epoch, offset).await;
+                if offset == end {
+                    return Ok(None);
+                }
+                let part = read_snapshot_part(&session, region, epoch, offset..end).await;
                 let part = part.map_err(|error| io::Error::other(error.0))?;
                 let state = (session, permit, offset + part.len());
                 io::Result::Ok((!part.is_empty()).then_some((part, state)))
@@ -118,16 +134,20 @@ pub async fn read_cut_snapshot(
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body))
 }
 
+/// Returns the first bytes of `range`.
 async fn read_snapshot_part(
     session: &Session,
     region: u32,
     epoch: u64,
-    offset: usize,
+    range: std::ops::Range<usize>,
 ) -> ApiResult<Bytes> {
-    let request = RegionRequest::ReadCutSnapshotPart { epoch, offset };
+    let request = RegionRequest::ReadCutSnapshotPart {
+        epoch,
+        offset: range.start,
+    };
     let response = session.call_region_bulk(region, request).await?;
     expect_response!(RegionResponse::Snapshot(part) = response);
-    Ok(part)
+    Ok(part.slice(..part.len().min(range.len())))
 }
 
 pub(super) fn encode_audit(record: &AuditRecord) -> Audit {

@@ -1,0 +1,96 @@
+//! A world whose regions keep their accounts in blobs, and exceed one part of a transfer.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Workspace, build_source};
+
+const ACCOUNT_COUNT: u64 = 12_000;
+
+fn generate_profile(account: u64) -> String {
+    let mut random = fastrand::Rng::with_seed(account);
+    (0..1000).map(|_| random.alphanumeric()).collect()
+}
+
+fn start_large_world() -> Cluster {
+    let mut records = vec![
+        json!({"world": {"name": "large"}}),
+        json!({"quantity": {"name": "ore"}}),
+    ];
+    records.extend([0, 1].map(|id| json!({"region": {"id": id, "cell_count": 1, "tick_hz": 1}})));
+    for id in 0..ACCOUNT_COUNT {
+        records.push(json!({"account": {"id": id, "region": id % 2, "balances": {"ore": id + 1}}}));
+        records.push(
+            json!({"state": {"account": id, "key": "profile", "value": generate_profile(id)}}),
+        );
+    }
+    let workspace = Workspace::new();
+    let text: String = records.iter().map(|record| format!("{record}\n")).collect();
+    fs::write(workspace.get_path("world.jsonl"), text).unwrap();
+    let cluster = Cluster::start_in(workspace, "--import world.jsonl --nodes 3");
+    (cluster.connect_api()).apply_command(1, json!([build_source(7, "ore", 100, "wage")]));
+    cluster
+}
+
+/// Exports the world, and checks the balance and the state of every account.
+fn check_accounts(cluster: &Cluster) {
+    cluster.workspace.run_command("export export.jsonl");
+    let text = fs::read_to_string(cluster.workspace.get_path("export.jsonl")).unwrap();
+    let (mut balances, mut profiles) = (BTreeMap::new(), BTreeMap::new());
+    let parse_integer = |value: &Value| value.as_str().unwrap().parse::<u64>().unwrap();
+    for line in text.lines() {
+        let record: Value = serde_json::from_str(line).unwrap();
+        if let Some(account) = record.get("account") {
+            balances.insert(
+                parse_integer(&account["id"]),
+                parse_integer(&account["balances"]["ore"]),
+            );
+        } else if let Some(state) = record.get("state") {
+            profiles.insert(parse_integer(&state["account"]), state["value"].clone());
+        }
+    }
+    assert_eq!(
+        [balances.len(), profiles.len()],
+        [ACCOUNT_COUNT as usize; 2]
+    );
+    for id in 0..ACCOUNT_COUNT {
+        assert_eq!(balances[&id], id + if id == 7 { 101 } else { 1 });
+        assert_eq!(profiles[&id], generate_profile(id));
+    }
+}
+
+#[test]
+fn a_backup_and_its_restore_hold_every_account() {
+    let mut cluster = start_large_world();
+    check_accounts(&cluster);
+    cluster.check_export();
+    cluster.workspace.run_command("backup world.backup");
+    let workspace = Workspace::new();
+    let mut contents = fs::read(cluster.workspace.get_path("world.backup")).unwrap();
+    fs::write(workspace.get_path("world.backup"), &contents).unwrap();
+    contents[9_000_000] ^= 1;
+    fs::write(workspace.get_path("damaged.backup"), &contents).unwrap();
+    workspace.assert_failure("restore damaged.backup --dry-run", 2, "SHA-256");
+    check_accounts(&Cluster::start_in(
+        workspace,
+        "--restore world.backup --nodes 1",
+    ));
+}
+
+#[test]
+fn a_salvage_of_one_disk_holds_every_account() {
+    let mut cluster = start_large_world();
+    let survivor = cluster.connect_api().find_leader(1);
+    let lost_nodes = Vec::from_iter((0..3).filter(|&node| node != survivor));
+    cluster.stop_nodes(&lost_nodes, Signal::KILL);
+    (cluster.workspace).run_command("salvage --accept-data-loss --output world.backup");
+    for node in lost_nodes {
+        fs::remove_dir_all(cluster.get_data_directory(node)).unwrap();
+    }
+    cluster.stop_supervisor(Signal::TERM);
+    cluster.start_supervisor("--restore world.backup");
+    check_accounts(&cluster);
+}
