@@ -121,6 +121,12 @@ impl AccountTable {
         }
     }
 
+    /// Starts loading the account with `id` into the cache. Unlike a lookup, it waits for no cache miss.
+    #[inline]
+    pub(crate) fn prefetch_slot(&self, id: AccountId) {
+        self.slots.prefetch_slot(id);
+    }
+
     /// Returns whether there is an account with `id`, and starts loading its balances into the cache.
     #[inline]
     pub(crate) fn prefetch_account(&self, id: AccountId) -> bool {

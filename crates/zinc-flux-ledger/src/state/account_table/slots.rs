@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashTable;
 use triomphe::Arc;
+use zinc_flux_prefetch::prefetch_struct;
 
 use crate::{Account, AccountId};
 
@@ -110,6 +111,16 @@ impl SlotTable {
         let hash = hash_id(id);
         let page = self.pages.get(select_page(hash, self.pages.len()))?;
         page.find(hash, |slot| slot.id == id)
+    }
+
+    /// Starts loading the slot that is most likely that of `id`, without waiting for it.
+    #[inline]
+    pub fn prefetch_slot(&self, id: AccountId) {
+        let hash = hash_id(id);
+        let page = self.pages.get(select_page(hash, self.pages.len()));
+        if let Some(slot) = page.and_then(|page| page.iter_hash(hash).next()) {
+            prefetch_struct(slot);
+        }
     }
 
     #[inline]

@@ -109,11 +109,13 @@ impl RegionState {
     }
 
     fn apply_flat_operations(&mut self, operations: &[FlatOperation]) -> Result<(), RecordError> {
-        for operation in operations {
-            for account in operation.list_accounts().into_iter().flatten() {
-                self.accounts.get_table().prefetch_account(account);
-            }
-        }
+        let table = self.accounts.get_table();
+        let accounts = (operations
+            .iter()
+            .flat_map(|operation| operation.list_accounts()))
+        .flatten();
+        (accounts.clone()).for_each(|account| table.prefetch_slot(account));
+        accounts.for_each(|account| _ = table.prefetch_account(account));
         for [debit, credit] in operations.iter().copied().filter_map(list_writes) {
             self.write_balance(debit, None, &mut Imbalance::default())?;
             self.write_balance(credit, None, &mut Imbalance::default())?;
