@@ -90,7 +90,16 @@ pub(crate) enum NodeMessage<Data = Bytes> {
     FrameEnd,
     /// No commit waits for the packet's entries, because the receiver is their lazy follower.
     LazyEntries,
+    /// Of the sender's followers whose leader is on the receiver.
+    RoleDigest(Box<RoleDigest>),
+    /// The buckets of a `RoleDigest` that differ from the leader's, with one bit for each.
+    RoleMismatch(u32),
 }
+
+pub(crate) const ROLE_BUCKET_COUNT: usize = 32;
+
+/// For each bucket of groups, the XOR of the hashes of their followers' roles.
+pub(crate) type RoleDigest = [u64; ROLE_BUCKET_COUNT];
 
 /// A probe of the failure detector or its answer, with the state of its sender.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -43,6 +43,10 @@ impl Peers {
         allowance.copied().unwrap_or_default()
     }
 
+    pub fn list_groups_with_allowance(&self) -> Vec<GroupId> {
+        self.group_timeouts.allowances.keys().copied().collect()
+    }
+
     pub fn get_max_group_allowance(&self) -> Duration {
         let allowances = self.group_timeouts.allowances.values();
         allowances.copied().max().unwrap_or_default()

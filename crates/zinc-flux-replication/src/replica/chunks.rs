@@ -99,6 +99,10 @@ impl ChunkReceiver {
         Some(message.next_position)
     }
 
+    pub fn has_partial_message(&self) -> bool {
+        self.message.is_some()
+    }
+
     pub fn take_data(&mut self) -> Vec<u8> {
         (self.message.take()).map_or_else(Vec::new, |message| message.data)
     }

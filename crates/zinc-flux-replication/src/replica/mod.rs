@@ -15,6 +15,7 @@ mod leader;
 mod operations;
 mod rejoin;
 mod reporter;
+mod roles;
 mod snapshot;
 mod startup;
 mod writer;
@@ -31,6 +32,7 @@ use self::handover::Handover;
 use self::leader::Leadership;
 use self::rejoin::Rejoin;
 use self::reporter::Reporter;
+pub(crate) use self::roles::{IndexEntry, Roles};
 use self::snapshot::Snapshotter;
 pub(crate) use self::startup::InitialState;
 use self::writer::LogWriter;
@@ -54,10 +56,7 @@ pub(crate) struct Replica {
     is_host_ready: bool,
     /// Whether a message arrived since the last idle check.
     has_received_message: bool,
-    /// Whether the replica is queued for `advance`.
-    pub is_dirty: bool,
-    /// Whether the replica is queued for `retransmit`.
-    pub is_retransmit_queued: bool,
+    pub index: IndexEntry,
 }
 
 impl Replica {
@@ -76,8 +75,7 @@ impl Replica {
             reporter: Reporter::default(),
             received_entries: RecordArena::default(),
             has_received_message: true,
-            is_dirty: false,
-            is_retransmit_queued: false,
+            index: IndexEntry::default(),
         }
     }
 

@@ -219,12 +219,36 @@ impl Replica {
         }
     }
 
-    /// Whether this replica leads and waits for something that a lost message could prevent.
-    pub fn needs_retransmit(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| {
-            leadership.is_reconfiguring(&self.consensus)
-                || leadership.followers.awaits_reply(&self.consensus)
-        })
+    /// Whether this replica leads and waits for something that a lost message could prevent. It does
+    /// not wait for an unreachable demoted voter, because the return of that node advances it.
+    pub fn needs_retransmit(&self, context: &Context) -> bool {
+        let (Some(leadership), consensus) = (&self.leadership, &self.consensus) else {
+            return false;
+        };
+        if !leadership.is_reconfiguring(consensus) {
+            return leadership.followers.awaits_reply(consensus, None);
+        }
+        let membership = &consensus.membership;
+        match membership.learners[..] {
+            [Member { node, .. }]
+                if membership.find_demoted_node() == Some(node)
+                    && leadership.reconfiguration.awaits_demoted_voter(membership)
+                    && !context.peers.is_reachable(node) =>
+            {
+                leadership.followers.awaits_reply(consensus, Some(node))
+            }
+            _ => true,
+        }
+    }
+
+    /// Returns whether every reply has arrived, so that `retransmit` need not run.
+    pub fn finish_retransmissions(&mut self, context: &Context) -> bool {
+        let is_finished = self.index.roles.is_steady && !self.needs_retransmit(context);
+        if is_finished && let Some(leadership) = &mut self.leadership {
+            leadership.followers.reset_retransmissions();
+            leadership.poll_quorum_loss(context, &self.consensus);
+        }
+        is_finished
     }
 
     /// Runs once per retransmit interval: prompts followers that made no progress in the last one,
@@ -245,17 +269,16 @@ impl Replica {
         self.advance_demotion(context, None);
     }
 
-    /// Returns whether no message arrived since the last call, at `start_time`, or may be arriving. An
-    /// idle follower asks its leader to confirm both their roles, because the last message about them
-    /// may have been lost. So does a follower whose other messages wait for a slow sync.
-    pub fn check_idle(&mut self, context: &mut Context, start_time: Duration) -> bool {
-        let is_idle = !std::mem::take(&mut self.has_received_message);
-        if (is_idle || context.slow_sync_start.is_some())
-            && let Some(leader) = self.consensus.find_leader()
-        {
+    /// Asks the leader of this follower to confirm both their roles.
+    pub fn confirm_role(&self, context: &mut Context) {
+        if let Some(leader) = self.consensus.find_leader() {
             self.send_follower_status(context, leader);
         }
-        is_idle
+    }
+
+    /// Returns whether no message arrived since the last call, at `start_time`, or may be arriving.
+    pub fn check_idle(&mut self, context: &Context, start_time: Duration) -> bool {
+        !std::mem::take(&mut self.has_received_message)
             && !(self.consensus.iter_unlisted_senders())
                 .any(|sender| context.peers.has_slow_packet_since(sender.node, start_time))
     }

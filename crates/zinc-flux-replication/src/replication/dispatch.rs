@@ -6,7 +6,6 @@
 //! A [stranded](crate::GroupStatus::is_stranded) voter has acknowledged nothing, whatever its term. It therefore announces no
 //! configuration, and any leader that has continued without its node replaces it.
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use super::Replication;
@@ -66,6 +65,13 @@ impl Replication {
             }
             NodeMessage::Superseded { .. } => {}
             NodeMessage::LazyEntries => self.lazy_sender = Some(peer),
+            NodeMessage::RoleDigest(digest) => {
+                let buckets = (self.groups.get_role_digests()).find_mismatches(peer, &digest);
+                if buckets != 0 {
+                    peers.push_message(peer, &NodeMessage::RoleMismatch(buckets));
+                }
+            }
+            NodeMessage::RoleMismatch(buckets) => self.begin_role_sweep(peer, buckets),
             NodeMessage::FrameEnd => {
                 let transit_time = peers.get_round_trip(peer) / 2;
                 let is_reference = peer < self.context.config.node_id;
@@ -107,18 +113,7 @@ impl Replication {
             if change == PeerChange::Restarted {
                 self.write_incarnation_history();
             }
-            let (now, peers) = (self.context.now, &mut self.context.peers);
-            peers.cancel_postponed_failovers(node);
-            let replicas = self.groups.replicas.iter_mut();
-            let groups = replicas.filter_map(|(&group, replica)| {
-                let is_postponed = change == PeerChange::Unreachable
-                    && replica.get_leader_node() == Some(node)
-                    && peers.postpone_failover(now, group, node);
-                (!is_postponed && replica.handle_peer_change(node, change)).then_some(group)
-            });
-            for group in groups.collect::<Vec<_>>() {
-                self.groups.mark_dirty(group);
-            }
+            self.begin_peer_sweep(node, change);
         }
     }
 
@@ -293,7 +288,7 @@ impl Replication {
                     );
                 }
             }
-        } else if let Some(replica) = self.groups.replicas.remove(&group) {
+        } else if let Some(replica) = self.groups.remove(group) {
             replica.remove(&mut self.context, membership);
         }
     }
@@ -331,10 +326,10 @@ impl Replication {
         // A deposed leader from before the recovery would still list this node.
         if membership.is_valid()
             && (membership.iter_members()).all(|member| member.node != context.config.node_id)
-            && let Entry::Occupied(entry) = self.groups.replicas.entry(group)
-            && entry.get().is_stranded(context)
+            && (self.groups.replicas.get(&group)).is_some_and(|old| old.is_stranded(context))
+            && let Some(replica) = self.groups.remove(group)
         {
-            entry.remove().remove(context, membership);
+            replica.remove(context, membership);
         }
         let replica = match self.groups.replicas.get(&group) {
             Some(replica)

@@ -1,23 +1,26 @@
 //! The set of a node's replicas, and the calls that drive it.
 //!
-//! Invariant: work per call is proportional to the groups that received input. Only a change of a
-//! peer's liveness and the slow idle check visit every group.
+//! Invariant: work per call is proportional to the groups that received input. No periodic check
+//! visits an idle group, and what concerns every group is spread over [`sweeps`].
 
 mod dispatch;
 mod format;
 mod operations;
 mod periodic;
+mod replica_set;
+mod role_digests;
 mod schedule;
+mod sweeps;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
-use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
 
 pub use self::operations::GroupError;
 use self::periodic::PeriodicChecks;
+use self::replica_set::ReplicaSet;
+use self::sweeps::Sweeps;
 use crate::context::Context;
 use crate::disk::{Disk, GroupMetadata, Vote};
 use crate::frame_phase::FramePhase;
@@ -31,8 +34,6 @@ use crate::{
 const INCARNATION_HISTORY_KEY: u32 = u32::MAX;
 /// A larger batch is written at once, because it would lengthen the sync that it joined.
 const MAX_WAITING_BATCH_BYTES: usize = 256 << 10;
-/// Further replicas would evict the first ones from the CPU cache before their use.
-const MAX_PREFETCHED_GROUP_COUNT: usize = 128;
 
 /// Stored replication state that passed its checksum but cannot be decoded.
 #[derive(Debug, thiserror::Error)]
@@ -43,44 +44,6 @@ pub enum RecoveryError {
     /// The incarnations of the peers.
     #[error("the stored peer incarnations cannot be decoded: {0}")]
     Incarnations(#[from] postcard::Error),
-}
-
-/// The replicas of a node, with the list of those that must be advanced.
-#[derive(Default)]
-struct ReplicaSet {
-    replicas: FxHashMap<GroupId, Box<Replica>>,
-    dirty_groups: Vec<GroupId>,
-}
-
-impl ReplicaSet {
-    fn get_initialized(&self, group: GroupId) -> Option<&Replica> {
-        self.replicas
-            .get(&group)
-            .map(Box::as_ref)
-            .filter(|replica| replica.is_initialized())
-    }
-
-    /// Returns the replica of `group` for modification, and queues it for `advance`.
-    fn mark_dirty(&mut self, group: GroupId) -> Option<&mut Replica> {
-        let replica = self.replicas.get_mut(&group)?;
-        if !std::mem::replace(&mut replica.is_dirty, true) {
-            self.dirty_groups.push(group);
-        }
-        Some(replica)
-    }
-
-    /// Prefetches the replicas of `groups`, so that their cache misses overlap.
-    fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId>) {
-        groups
-            .take(MAX_PREFETCHED_GROUP_COUNT)
-            .filter_map(|group| self.replicas.get(&group).map(Box::as_ref))
-            .for_each(prefetch_struct);
-    }
-
-    fn insert(&mut self, group: GroupId, replica: Replica) {
-        self.replicas.insert(group, Box::new(replica));
-        self.mark_dirty(group);
-    }
 }
 
 /// Selects groups by their ID and the term of their configuration.
@@ -103,6 +66,7 @@ pub struct Replication {
     /// Leaders that have left the snapshot queue and are not finished.
     snapshot_senders: Vec<GroupId>,
     periodic_checks: PeriodicChecks,
+    sweeps: Sweeps,
     is_superseded: bool,
     is_frozen: bool,
     is_deleted: GroupFilter,
@@ -152,6 +116,7 @@ impl Replication {
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
             periodic_checks: PeriodicChecks::default(),
+            sweeps: Sweeps::default(),
             is_superseded: false,
             is_frozen: false,
             is_deleted: Box::new(|_, _| false),

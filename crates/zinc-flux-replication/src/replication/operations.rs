@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
 use crate::{
-    DemotionDelays, GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest,
+    DemotionDelays, GroupId, GroupSet, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest,
 };
 
 /// A refused operation on a group. It changed nothing.
@@ -90,7 +90,7 @@ impl Replication {
     }
 
     fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {
-        let context = &mut self.context;
+        let context = &self.context;
         let tombstone_terms = context
             .tombstones
             .iter()
@@ -104,13 +104,17 @@ impl Replication {
         for (group, _) in
             BTreeSet::from_iter(terms.filter(|&(group, term)| is_deleted(group, term)))
         {
-            if let Some(replica) = self.groups.replicas.remove(&group) {
-                let membership = replica.get_membership().clone();
-                replica.remove(context, &membership);
-            }
-            context.tombstones.remove(&group);
-            context.disk.wal.remove_group(group.0);
+            self.delete_group(group);
         }
+    }
+
+    fn delete_group(&mut self, group: GroupId) {
+        if let Some(replica) = self.groups.remove(group) {
+            let membership = replica.get_membership().clone();
+            replica.remove(&mut self.context, &membership);
+        }
+        self.context.tombstones.remove(&group);
+        self.context.disk.wal.remove_group(group.0);
     }
 
     /// Like [`create_group`](Self::create_group), starting at `term`. The new group replaces the
@@ -124,7 +128,12 @@ impl Replication {
     ) -> Result<(), GroupError> {
         check_size(&snapshot)?;
         check_nodes(nodes)?;
-        self.delete_groups(|other, other_term| other == group && other_term < term);
+        let replica = self.groups.replicas.get(&group);
+        let old_term = (replica.map(|replica| replica.get_membership().id.term))
+            .or_else(|| self.get_membership_term(group));
+        if old_term.is_some_and(|old_term| old_term < term) {
+            self.delete_group(group);
+        }
         if self.groups.replicas.contains_key(&group) || self.context.tombstones.contains_key(&group)
         {
             return Err(GroupError::AlreadyExists { group });
@@ -336,6 +345,35 @@ impl Replication {
             .iter()
             .filter(|(_, replica)| replica.is_initialized())
             .map(|(&group, _)| group)
+    }
+
+    /// Removes the groups whose [`GroupStatus`] may have changed since the last call, apart from its
+    /// log indexes. A healthy group that only ticks or executes commands is not among them.
+    pub fn take_changed_groups(&mut self) -> GroupSet {
+        let mut groups = std::mem::take(&mut self.groups.changed_groups);
+        if self.is_stopped() {
+            groups.extend(self.groups.dirty_groups.iter().copied());
+        }
+        groups
+    }
+
+    /// Whether the status of some groups may have changed without being in
+    /// [`take_changed_groups`](Self::take_changed_groups) yet.
+    pub fn has_unlisted_changes(&self) -> bool {
+        self.sweeps.has_unapplied_changes()
+            || self.has_pending_work()
+            || self.context.slow_sync_start.is_some()
+            || self.is_stopped()
+    }
+
+    /// Iterates over the nodes that hold a replica of one of this node's groups.
+    pub fn iter_partners(&self) -> impl Iterator<Item = NodeId> {
+        self.context.peers.iter_monitored_nodes()
+    }
+
+    /// Whether this node has a session with `node`, and does not suspect it.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.context.peers.is_reachable(node)
     }
 
     /// Whether every replica of this node has finished its rejoin.

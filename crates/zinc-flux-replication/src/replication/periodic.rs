@@ -8,8 +8,9 @@ use std::time::Duration;
 use super::Replication;
 use crate::config::RETRANSMIT_INTERVAL;
 use crate::log::shrink_queue;
+use crate::message::NodeMessage;
 
-/// The period after which an idle follower checks its leader, and an empty replica is dropped.
+/// The period at which followers compare their roles with their leaders, and empty replicas are dropped.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// From this sync latency on, the node keeps its peers informed of it, because it delays elections.
 const MIN_REPORTED_SYNC_LATENCY: Duration = Duration::from_millis(40);
@@ -36,7 +37,7 @@ impl Replication {
     pub(super) fn get_next_check_time(&self) -> Duration {
         let context = &self.context;
         let needs_retransmit = |group| {
-            (self.groups.replicas.get(group)).is_some_and(|replica| replica.needs_retransmit())
+            (self.groups.replicas.get(group)).is_some_and(|replica| replica.needs_retransmit(context))
         };
         let has_work = context.has_route_changes
             || !self.staged_groups.is_empty()
@@ -70,33 +71,43 @@ impl Replication {
         self.update_monitored_nodes();
         self.check_disk();
         self.count_stalled_checks();
-        let context = &mut self.context;
-        for group in self.retransmit_groups.drain(..) {
-            if let Some(replica) = self.groups.mark_dirty(group) {
-                replica.is_retransmit_queued = false;
-                replica.retransmit(context);
-            }
-        }
+        self.begin_retransmissions();
         if now >= self.periodic_checks.next_idle_check_at {
             self.periodic_checks.next_idle_check_at = now + IDLE_CHECK_INTERVAL;
-            shrink_queue(&mut context.events);
-            let start_time = now.saturating_sub(IDLE_CHECK_INTERVAL);
-            (self.groups.replicas).retain(|_, replica| {
+            self.run_idle_check();
+        }
+    }
+
+    fn run_idle_check(&mut self) {
+        if cfg!(debug_assertions) && self.groups.dirty_groups.is_empty() {
+            self.groups.verify_indexes();
+        }
+        self.groups.begin_interval();
+        let (now, context) = (self.context.now, &mut self.context);
+        shrink_queue(&mut context.events);
+        let start_time = now.saturating_sub(IDLE_CHECK_INTERVAL);
+        for group in self.groups.incomplete_groups.clone().iter() {
+            if let Some(replica) = self.groups.mark_dirty(group) {
                 replica.drop_stalled_snapshot(context);
-                !replica.check_idle(context, start_time) || replica.is_initialized()
-            });
-            if !context.peers.get_announced_allowance(now).is_zero() {
-                (context.peers).exchange_conditions(now, &context.disk.sync_meter);
+                if replica.check_idle(context, start_time) && !replica.is_initialized() {
+                    self.groups.remove(group);
+                }
             }
+        }
+        if !context.peers.get_announced_allowance(now).is_zero() {
+            (context.peers).exchange_conditions(now, &context.disk.sync_meter);
+        }
+        for (leader, digest) in self.groups.get_role_digests().list_followed_digests() {
+            (context.peers).push_message(leader, &NodeMessage::RoleDigest(digest.into()));
         }
     }
 
     fn update_monitored_nodes(&mut self) {
         let context = &mut self.context;
         if std::mem::take(&mut context.has_route_changes) {
-            let nodes = (self.groups.replicas.values()).flat_map(|replica| replica.iter_nodes());
-            let nodes = nodes.filter(|&node| node != context.config.node_id);
-            (context.peers).set_monitored_nodes(context.now, nodes.collect());
+            let mut nodes = self.groups.collect_nodes();
+            nodes.remove(&context.config.node_id);
+            (context.peers).set_monitored_nodes(context.now, nodes);
             context.peers.open_sessions(context.now);
         }
     }
@@ -134,9 +145,7 @@ impl Replication {
         }
         if is_slow || was_slow {
             // Each group's readiness depends on the disks of its other voters.
-            for group in Vec::from_iter(self.groups.replicas.keys().copied()) {
-                self.groups.mark_dirty(group);
-            }
+            self.begin_disk_sweep();
         }
     }
 }

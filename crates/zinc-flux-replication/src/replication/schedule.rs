@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::Replication;
 use crate::GroupId;
+use crate::context::Context;
 use crate::message::NodeMessage;
+use crate::replica::Replica;
 
 /// A node starts no further snapshot transfer while either limit is reached.
 const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 16;
@@ -21,10 +23,12 @@ impl Replication {
         (context.peers).run_detectors(context.now, &context.disk.sync_meter);
         self.apply_peer_changes();
         self.apply_group_timeouts();
+        self.advance_sweeps();
         self.announce_frame();
         self.advance_dirty_replicas();
         (self.lazy_sender, self.context.disk.has_lazy_entries) = (None, false);
         self.run_periodic_checks();
+        self.advance_sweeps();
         self.advance_dirty_replicas();
         self.flush_lazy_followers();
         if !self.are_checkpoints_paused {
@@ -62,6 +66,7 @@ impl Replication {
 
     /// Checks at once that the leader of `group` runs, if this node follows it and it is quiet.
     pub fn probe_leader(&mut self, group: GroupId) {
+        self.groups.apply_peer_changes(group);
         if let Some(node) = self.get_leader(group) {
             let context = &mut self.context;
             (context.peers).expedite_probe(context.now, node, None, &context.disk.sync_meter);
@@ -81,8 +86,8 @@ impl Replication {
         if self.has_pending_work() {
             return self.context.now;
         }
-        let timer = self.context.timers.first().map(|(deadline, _)| *deadline);
-        let timeouts = timer
+        let timeouts = self
+            .get_next_slice_time()
             .into_iter()
             .chain(self.get_write_deadline(self.context.now))
             .chain(self.context.peers.get_next_timeout());
@@ -123,32 +128,28 @@ impl Replication {
         for group in self.flushed_groups.drain(..) {
             self.groups.mark_dirty(group);
         }
-        while let Some(&(deadline, group)) = self.context.timers.first()
-            && deadline <= self.context.now
-        {
-            self.context.timers.pop_first();
-            self.groups.mark_dirty(group);
-        }
-        for group in self.groups.dirty_groups.drain(..) {
-            let Some(replica) = self.groups.replicas.get_mut(&group) else {
+        let mut dirty_groups = std::mem::take(&mut self.groups.dirty_groups);
+        for group in dirty_groups.drain(..) {
+            let lazy_sender = self.lazy_sender;
+            let advance = |replica: &mut Replica, context: &mut Context| {
+                context.disk.has_lazy_entries =
+                    lazy_sender.is_some() && lazy_sender == replica.get_leader_node();
+                replica.advance(context);
+            };
+            let context = &mut self.context;
+            let Some(replica) = self.groups.advance_replica(context, group, advance) else {
                 continue;
             };
-            replica.is_dirty = false;
-            self.context.disk.has_lazy_entries =
-                self.lazy_sender.is_some() && self.lazy_sender == replica.get_leader_node();
-            replica.advance(&mut self.context);
             if replica.is_initialized() && !replica.get_membership().contains(replica.get_id()) {
                 let membership = replica.get_membership().clone();
-                self.groups
-                    .replicas
-                    .remove(&group)
-                    .expect("the replica was just advanced")
-                    .remove(&mut self.context, &membership);
-            } else if !replica.is_retransmit_queued && replica.needs_retransmit() {
-                replica.is_retransmit_queued = true;
+                let replica = self.groups.remove(group);
+                (replica.expect("the replica was just advanced")).remove(context, &membership);
+            } else if !replica.index.is_retransmit_queued && replica.needs_retransmit(context) {
+                replica.index.is_retransmit_queued = true;
                 self.retransmit_groups.push(group);
             }
         }
+        self.groups.dirty_groups = dirty_groups;
     }
 
     fn flush_lazy_followers(&mut self) {

@@ -178,6 +178,10 @@ impl Followers {
         }
     }
 
+    pub fn get_readiness(&self, member: &Member) -> Readiness {
+        (self.find_follower(member)).map_or(Readiness::Missing, |follower| follower.readiness)
+    }
+
     /// Whether `member` is a follower that last reported less than `readiness`.
     pub fn is_below(&self, member: &Member, readiness: Readiness) -> bool {
         (self.find_follower(member)).is_some_and(|follower| follower.readiness < readiness)
@@ -478,8 +482,18 @@ impl Followers {
         }
     }
 
-    pub fn awaits_reply(&self, consensus: &Consensus) -> bool {
-        (self.followers.iter()).any(|follower| follower.awaits_reply(consensus))
+    /// Whether a follower that is not on `ignored_node` owes a reply.
+    pub fn awaits_reply(&self, consensus: &Consensus, ignored_node: Option<NodeId>) -> bool {
+        self.followers.iter().any(|follower| {
+            Some(follower.member.node) != ignored_node && follower.awaits_reply(consensus)
+        })
+    }
+
+    /// Forgets what earlier retransmission checks have found.
+    pub fn reset_retransmissions(&mut self) {
+        for follower in &mut self.followers {
+            (follower.stalled_index, follower.probing_start_time) = (None, None);
+        }
     }
 
     /// Sends a heartbeat to each follower that has made no progress since the last call.
