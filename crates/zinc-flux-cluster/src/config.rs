@@ -66,6 +66,8 @@ pub struct CoreConfig {
     pub min_state_job_value_count: usize,
     /// The size from which a replica's committed records are applied by such a job, and not in an idle period.
     pub min_apply_job_bytes: usize,
+    /// The most groups in one report, and in one slice of the work that concerns many groups at once.
+    pub max_slice_group_count: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -91,6 +93,7 @@ impl CoreConfig {
             min_snapshot_job_bytes: usize::MAX,
             min_state_job_value_count: usize::MAX,
             min_apply_job_bytes: usize::MAX,
+            max_slice_group_count: 512,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupSet, NodeId};
 
 use crate::context::Context;
 use crate::delay_meter::NodeDelays;
@@ -16,6 +16,8 @@ pub(crate) trait LocalRegions {
     /// Hands `region` over to `successor`, if this node leads it.
     fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId);
     fn count_replicas(&self) -> usize;
+    /// Removes the regions whose status may have changed since the last call.
+    fn take_changed_regions(&mut self) -> GroupSet;
     fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
     fn get_epoch(&self, region: RegionId) -> u64;

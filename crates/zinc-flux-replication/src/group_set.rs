@@ -136,7 +136,10 @@ impl GroupSet {
     /// Returns the set whose words are `combine` of this one's and those of `other`.
     fn map_words(&self, other: &Self, combine: impl Fn(u64, u64) -> u64) -> Self {
         let words = self.words.iter().map(|(&index, &word)| {
-            (index, combine(word, other.words.get(&index).copied().unwrap_or(0)))
+            (
+                index,
+                combine(word, other.words.get(&index).copied().unwrap_or(0)),
+            )
         });
         Self {
             words: words.filter(|&(_, word)| word != 0).collect(),
@@ -213,21 +216,30 @@ mod tests {
         for seed in 0..200 {
             let mut random = fastrand::Rng::with_seed(seed);
             let mut draw_group = || GroupId(random.u32(..300).wrapping_sub(100));
-            let [first, second] = [(); 2].map(|()| BTreeSet::from_iter((0..40).map(|_| draw_group())));
-            let [mut set, other] = [&first, &second].map(|groups| GroupSet::from_iter(groups.clone()));
+            let [first, second] =
+                [(); 2].map(|()| BTreeSet::from_iter((0..40).map(|_| draw_group())));
+            let [mut set, other] =
+                [&first, &second].map(|groups| GroupSet::from_iter(groups.clone()));
             assert!(set.iter().eq(first.iter().copied()));
             assert_eq!(&set - &other, (&first - &second).into_iter().collect());
             assert_eq!(&set & &other, (&first & &second).into_iter().collect());
             assert!(set.exceeds(first.len() - 1) && !set.exceeds(set.len()));
             let start = draw_group();
-            let (lower, higher): (Vec<_>, Vec<_>) = first.iter().rev().partition(|&&id| id <= start);
+            let (lower, higher): (Vec<_>, Vec<_>) =
+                first.iter().rev().partition(|&&id| id <= start);
             assert!(set.iter_downward_from(start).eq([lower, higher].concat()));
-            assert_eq!(postcard::from_bytes(&crate::encode_value(&set)), Ok(set.clone()));
+            assert_eq!(
+                postcard::from_bytes(&crate::encode_value(&set)),
+                Ok(set.clone())
+            );
             set |= &other;
             assert_eq!(set.clone().pop_last(), (&first | &second).pop_last());
             set -= &other;
             assert_eq!(set, (&first - &second).into_iter().collect());
-            assert_eq!(set.remove(start), first.contains(&start) && !second.contains(&start));
+            assert_eq!(
+                set.remove(start),
+                first.contains(&start) && !second.contains(&start)
+            );
             assert!(set.insert(start) && !set.insert(start) && set.contains(start));
         }
     }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::access::AccessMonitor;
@@ -17,17 +16,16 @@ use super::partner_silence::PartnerSilence;
 use super::protocol::{ControlResult, DIRECTORY_LEADER};
 use super::readiness::RequiredGroups;
 use super::replica::{proves_existence, summarize_replica};
-use super::tick_meter::TickMeter;
+use super::reporting::{GroupReporter, ReportProgress, ReportSources};
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{
-    Directive, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
+    Confirmations, Directive, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
 };
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
-    AnyRequest, ClusterView, ConfigStatus, ControlResponse, Destination, NodeDescriptor,
-    RegionPeerRequest, RequestError, RequestId, ShardId, is_region_group,
+    ClusterView, ConfigStatus, ControlResponse, NodeDescriptor, RequestError, RequestId,
 };
 use crate::registry::ShardHost;
 
@@ -35,8 +33,8 @@ use crate::registry::ShardHost;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The time from a change to its report, during which further changes accumulate.
 const CHANGE_REPORT_DELAY: Duration = Duration::from_millis(50);
-/// Building the report of this many replicas would delay a commit noticeably.
-const MIN_LONG_REPORT_REPLICA_COUNT: usize = 100;
+/// The time between the reports of one pass, in which the directory does its other work.
+const PAGE_INTERVAL: Duration = Duration::from_millis(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Further requests for a whole view within `REPORT_INTERVAL` are ignored; their senders repeat
 /// them. Every node without a view asks a seed when the directory is overloaded.
@@ -54,7 +52,7 @@ pub(super) struct Agent {
     /// Whether the process found a view on its disk.
     has_stored_view: bool,
     executor: DirectiveExecutor,
-    tick_meter: TickMeter,
+    reporter: GroupReporter,
     next_report_time: Duration,
     pending_report: Option<RequestId>,
     /// When the latest report was sent.
@@ -79,7 +77,7 @@ impl Agent {
             has_stored_view: cache.view.world.is_some(),
             cache,
             executor: DirectiveExecutor::default(),
-            tick_meter: TickMeter::default(),
+            reporter: GroupReporter::new(context),
             next_report_time: context.now.monotonic,
             pending_report: None,
             report_time: Duration::ZERO,
@@ -111,6 +109,7 @@ impl Agent {
         report_time
             .into_iter()
             .chain(self.executor.get_next_timeout())
+            .chain(self.reporter.get_next_timeout())
             .min()
     }
 
@@ -118,18 +117,6 @@ impl Agent {
         self.next_report_time = self
             .next_report_time
             .min(context.now.monotonic + CHANGE_REPORT_DELAY);
-    }
-
-    /// Makes a report due at once if it is long and soon due. Returns whether it did.
-    pub fn expedite_report(&mut self, context: &Context, regions: &dyn LocalRegions) -> bool {
-        let now = context.now.monotonic;
-        let is_expedited = regions.count_replicas() >= MIN_LONG_REPORT_REPLICA_COUNT
-            && self.pending_report.is_none()
-            && self.next_report_time <= now + CHANGE_REPORT_DELAY / 2;
-        if is_expedited {
-            self.next_report_time = now;
-        }
-        is_expedited
     }
 
     pub fn begin_shutdown(&mut self, context: &mut Context) {
@@ -150,6 +137,7 @@ impl Agent {
             self.has_started_regions = true;
             regions.start_world();
         }
+        self.reporter.refresh_table_if_due(context, &self.cache);
         self.executor.start_handover(context, regions);
         if self.executor.poll_completion(context) {
             self.schedule_report(context);
@@ -162,11 +150,16 @@ impl Agent {
     fn send_report(
         &mut self,
         context: &mut Context,
-        regions: &dyn LocalRegions,
+        regions: &mut dyn LocalRegions,
         shards: &ShardHost,
     ) {
-        let report = self.build_report(context, regions, shards);
-        self.update_region_registries(context, &report);
+        let mut report = self.begin_report(context, regions);
+        let sources = ReportSources {
+            cache: &self.cache,
+            regions,
+            shards,
+        };
+        (self.reporter).add_changed_groups(context, sources, &mut report);
         let config = &context.config;
         let descriptor = Box::new(NodeDescriptor {
             peer_address: config.peer_address.clone(),
@@ -181,29 +174,6 @@ impl Agent {
         // The jitter spreads out nodes that a pushed view has synchronized.
         self.next_report_time =
             context.now.monotonic + REPORT_INTERVAL.mul_f64(1.0 - context.random.f64() / 4.0);
-    }
-
-    fn update_region_registries(&self, context: &mut Context, report: &NodeReport) {
-        let Some(world) = &self.cache.view.world else {
-            return;
-        };
-        let mode_revision = self.cache.view.get_checkpoint_mode_revision();
-        for GroupReport { group, status, .. } in &report.led_groups {
-            if let Some(status) = status
-                && (usize::from(status.quantity_count) < world.quantities.len()
-                    || status.checkpoint_mode_revision < Some(mode_revision))
-            {
-                let request = AnyRequest::Region(
-                    RegionId(group.0),
-                    RegionPeerRequest::UpdateRegistry(
-                        self.cache.view.list_registry(),
-                        mode_revision,
-                    )
-                    .into(),
-                );
-                context.send_request(Destination::Leader(*group), request, REPORT_INTERVAL);
-            }
-        }
     }
 
     /// Handles the response to a report, and ignores those to notifications.
@@ -223,9 +193,18 @@ impl Agent {
                 });
                 (context.peer_clocks).record_directory_range(context.now, clock_range_ms);
                 self.apply_update(context, &update);
-                self.executor.replace_directives(context, directives);
+                let is_accepted = !directives.contains(&Directive::RestartReports);
+                match is_report.then(|| self.reporter.stream.finish_report(is_accepted)) {
+                    Some(ReportProgress::Done) => {
+                        self.executor.replace_directives(context, directives)
+                    }
+                    Some(ReportProgress::HasNextPage) => {
+                        let delay = PAGE_INTERVAL * u32::from(is_accepted);
+                        self.next_report_time = context.now.monotonic + delay;
+                    }
+                    Some(ReportProgress::Refused) | None => {}
+                }
             }
-
             Err(RequestError::Control(error)) if is_report => {
                 tracing::warn!(%error, "the directory refuses this node");
             }
@@ -234,18 +213,13 @@ impl Agent {
                 self.required_groups.trusts_stored_view = self.has_stored_view;
                 // The directory may have moved, so any peer's view can be newer than this one.
                 let groups = self.cache.assigned_groups.iter().take(4);
-                let local_route = context
-                    .replication
-                    .iter_groups()
-                    .min()
-                    .and_then(|group| context.replication.get_route(group));
                 let mut peers = get_seed_nodes(context);
                 peers.extend(
                     groups
-                        .filter_map(|&group| self.cache.view.find_group_nodes(group))
+                        .filter_map(|group| self.cache.view.find_group_nodes(group))
                         .flatten(),
                 );
-                peers.extend(local_route.into_iter().flat_map(|route| route.voters));
+                peers.extend(context.replication.iter_partners().take(3));
                 peers.retain(|&peer| peer != context.config.node_id);
                 if let Some(peer) = context.random.choice(peers) {
                     self.fetch_view(context, peer);
@@ -297,20 +271,46 @@ impl Agent {
         }
     }
 
-    pub fn build_report(
+    pub fn build_whole_report(
         &mut self,
-        context: &Context,
-        regions: &dyn LocalRegions,
+        context: &mut Context,
+        regions: &mut dyn LocalRegions,
         shards: &ShardHost,
     ) -> NodeReport {
-        let mut report = NodeReport {
+        let mut report = self.begin_report(context, regions);
+        let sources = ReportSources {
+            cache: &self.cache,
+            regions,
+            shards,
+        };
+        self.reporter.add_all_groups(context, sources, &mut report);
+        report
+    }
+
+    pub fn build_confirmations(&mut self, context: &mut Context, node: NodeId) -> Confirmations {
+        self.reporter.refresh_table(context, &self.cache);
+        self.reporter.table.build_confirmations(node)
+    }
+
+    /// Returns a report without its groups, and queues those that have changed.
+    fn begin_report(
+        &mut self,
+        context: &mut Context,
+        regions: &mut dyn LocalRegions,
+    ) -> NodeReport {
+        self.reporter.refresh_table(context, &self.cache);
+        let (view, queued_nodes) = (&self.cache.view, self.executor.collect_queued_nodes());
+        (self.reporter).queue_changes(context, view, &regions.take_changed_regions(), queued_nodes);
+        let partners = self.reporter.collect_partners();
+        NodeReport {
+            silent_partners: self.partner_silence.list_silent_nodes(context, partners),
             view_version: self.cache.view.version,
             boot_id: self.boot_id,
             is_stopping: self.is_stopping,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
             needs_departures: !self.required_groups.has_all_departures,
-            is_ready: self.check_readiness(context).is_empty(),
+            is_ready: self.list_blockers(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             version: context.get_node_version(),
             start_error: self.config_status.start_error.clone(),
@@ -322,79 +322,25 @@ impl Agent {
                 false => Default::default(),
             },
             ..NodeReport::default()
-        };
-        let mut groups = self.cache.assigned_groups.clone();
-        groups.extend(context.replication.iter_groups());
-        groups.sort_unstable();
-        groups.dedup();
-        let queued_nodes = self.executor.collect_queued_nodes();
-        for group in groups {
-            let replica = summarize_replica(context, group);
-            report.replica_count += u32::from(replica.is_some() && is_region_group(group));
-            let region = RegionId(group.0);
-            let demotion = replica.as_ref().and_then(|replica| replica.demotion);
-            report
-                .demotions
-                .extend(demotion.map(|demotion| (group, demotion)));
-            if let Some(replica) = &replica
-                && !(replica.can_vote && context.replication.get_leader(group).is_some())
-            {
-                report.leaderless_replicas.push((group, replica.clone()));
-            }
-            let Some(replica) = replica.filter(|replica| replica.can_vote) else {
-                report.lagging_groups.push(group);
-                continue;
-            };
-            if !replica.is_healthy_voter {
-                report.unhealthy_groups.push(group);
-            }
-            report.unreachable_nodes.extend(replica.unreachable_voters);
-            if replica.is_leader {
-                report.max_epoch = report.max_epoch.max(regions.get_epoch(region));
-                if replica.quorums.has_two_outgoing_voters() {
-                    report.promoting_groups.push(group);
-                }
-                report.led_groups.push(GroupReport {
-                    group,
-                    term: replica.term,
-                    voter_nodes: replica.voter_nodes,
-                    is_reconfiguring: replica.is_reconfiguring,
-                    incoming_nodes: (replica.incoming_nodes.into_iter())
-                        .chain(queued_nodes.get(&group).into_iter().flatten().copied())
-                        .collect(),
-                    reaches_all_voters: replica.reaches_all_voters,
-                    unhealthy_nodes: replica.unhealthy_nodes,
-                    shard_status: (ShardId::from_group(group)
-                        .and_then(|shard| shards.get_status(shard)))
-                    .map(Box::new),
-                    status: regions.get_status(region).map(|mut status| {
-                        let removed_regions = &self.cache.view.removals.regions;
-                        status.inherited_regions.remove_all(removed_regions);
-                        status
-                    }),
-                    achieved_tick_hz: None,
-                });
-            }
         }
-        report.silent_partners =
-            (self.partner_silence).list_silent_nodes(context, &report.led_groups);
-        if self.has_started_regions {
-            self.tick_meter
-                .measure_rates(context, &mut report.led_groups);
-        }
-        report
     }
 
     /// Returns the reasons why this node is not ready, as far as it knows.
-    pub fn check_readiness(&mut self, context: &Context) -> Vec<String> {
+    pub fn check_readiness(&mut self, context: &mut Context) -> Vec<String> {
+        self.reporter.refresh_table(context, &self.cache);
+        self.list_blockers(context)
+    }
+
+    fn list_blockers(&mut self, context: &Context) -> Vec<String> {
         if self.is_stopping {
             return vec!["the node is shutting down".to_owned()];
         }
         if let Err(error) = self.cache.view.require_running() {
             return vec![error.to_string()];
         }
+        let healthy_groups = &self.reporter.table.indexes.healthy_groups;
         let mut blockers =
-            (self.required_groups).check_replicas(context, &self.cache.assigned_groups);
+            (self.required_groups).check_replicas(&self.cache.assigned_groups, healthy_groups);
         // No replica shows this once the directory has replaced them all.
         if context.replication.is_disk_hung() {
             blockers.insert(0, "a sync of the node's disk hangs".to_owned());

@@ -68,7 +68,8 @@ impl DirectiveExecutor {
                     }
                 }
                 Directive::CreateShard(_)
-                | Directive::AwaitReplacement(_)
+                | Directive::AwaitReplacements(_)
+                | Directive::RestartReports
                 | Directive::ConfirmDepartures
                 | Directive::RecordClockRange(_) => {}
                 Directive::TransferLeadership(group, node) => self.hand_over(context, group, node),

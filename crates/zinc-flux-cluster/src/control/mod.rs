@@ -20,11 +20,11 @@ mod protocol;
 mod readiness;
 mod release;
 mod replica;
+mod reporting;
 mod restart_check;
 mod restart_plan;
 mod restart_reservation;
 pub mod salvage;
-mod tick_meter;
 mod upgrade;
 mod view_cache;
 mod view_refresh;
@@ -115,15 +115,6 @@ impl Control {
         self.begin_due_releases(context);
         self.sync_waiters.send_due_responses(context);
         self.view_refresher.send_due_read(context, &self.agent);
-    }
-
-    /// Uses an idle period for the next report. Returns whether `process` now has work.
-    pub(crate) fn expedite_report(
-        &mut self,
-        context: &Context,
-        regions: &dyn LocalRegions,
-    ) -> bool {
-        self.freeze.get_active().is_none() && self.agent.expedite_report(context, regions)
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
@@ -356,9 +347,17 @@ impl Control {
                 Ok(Some(ControlResponse::Done))
             }
             Peer(PeerRequest::GetReport) => Ok(Some(
-                PeerResponse::Report(self.agent.build_report(context, regions, shards).into())
-                    .into(),
+                PeerResponse::Report(
+                    self.agent
+                        .build_whole_report(context, regions, shards)
+                        .into(),
+                )
+                .into(),
             )),
+            Peer(PeerRequest::GetConfirmations) => {
+                let confirmations = self.agent.build_confirmations(context, reply_to.node);
+                Ok(Some(PeerResponse::Confirmations(confirmations).into()))
+            }
             Peer(PeerRequest::SyncDisk) => self.sync_waiters.begin_sync(context, reply_to),
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(Box::new(self.agent.probe_replica(context, group))).into(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zinc_flux_replication::NodeId;
 
 use crate::context::Context;
-use crate::message::peer::{GroupReport, PeerRequest};
+use crate::message::peer::PeerRequest;
 
 /// The silence after which the replicas of a node that announced its shutdown are replaced.
 pub(super) const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,13 +22,9 @@ pub(super) struct PartnerSilence {
 }
 
 impl PartnerSilence {
-    /// Tells the voters of this node's groups that it is shutting down.
+    /// Tells the members of this node's groups that it is shutting down.
     pub fn announce_shutdown(context: &mut Context) {
-        let replication = &context.replication;
-        let routes = (replication.iter_groups()).filter_map(|group| replication.get_route(group));
-        let mut partners = BTreeSet::from_iter(routes.flat_map(|route| route.voters));
-        partners.remove(&context.config.node_id);
-        for node in partners {
+        for node in Vec::from_iter(context.replication.iter_partners()) {
             context.send_notification(node, PeerRequest::AnnounceShutdown);
         }
     }
@@ -40,13 +36,11 @@ impl PartnerSilence {
     pub fn list_silent_nodes(
         &mut self,
         context: &Context,
-        led_groups: &[GroupReport],
+        partners: BTreeSet<NodeId>,
     ) -> BTreeSet<NodeId> {
         let now = context.now.monotonic;
         (self.announcement_times).retain(|_, time| now + MIN_SILENCE < *time + RESTART_TIMEOUT);
-        (led_groups.iter())
-            .flat_map(|report| report.voter_nodes.iter().chain(&report.incoming_nodes))
-            .copied()
+        (partners.into_iter())
             .filter(|&node| {
                 node != context.config.node_id
                     && context.replication.get_peer_silence(now, node) >= MIN_SILENCE

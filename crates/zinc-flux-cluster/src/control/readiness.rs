@@ -7,16 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::GroupSet;
 
 use super::Control;
-use super::inspection::collect_observations;
-use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult};
 use super::protocol::{Outcome, describe_group};
 use crate::context::Context;
 use crate::message::ControlResponse;
-use crate::message::peer::{Directive, PeerRequest};
+use crate::message::peer::{Confirmations, Directive, PeerRequest, PeerResponse};
 use crate::request::ReplyTo;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,11 +25,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The groups in which this node must be a healthy voter.
 #[derive(Default)]
 pub(super) struct RequiredGroups {
-    groups: BTreeSet<GroupId>,
+    groups: GroupSet,
     /// From then on, a replica that is placed here is required only after its promotion.
     has_been_ready: bool,
     /// The groups that were placed elsewhere, and may have only two voters until this node is replaced.
-    departed_groups: BTreeSet<GroupId>,
+    departed_groups: GroupSet,
     /// Whether the directory has named the departures from before this process.
     pub has_all_departures: bool,
     /// Whether `departed_groups` may contain one of those, which need not have had a replica here.
@@ -45,8 +43,8 @@ impl RequiredGroups {
     /// Adds the departures that only the directory knows of, as after the loss of this node's disk.
     fn record_departures(&mut self, directives: &[Directive]) {
         for directive in directives {
-            if let Directive::AwaitReplacement(group) = directive {
-                self.departed_groups.insert(*group);
+            if let Directive::AwaitReplacements(groups) = directive {
+                self.departed_groups |= groups;
             }
         }
         let is_confirmed = directives.contains(&Directive::ConfirmDepartures);
@@ -58,23 +56,18 @@ impl RequiredGroups {
     /// Follows the placement, and returns why the local replicas are not ready.
     pub fn check_replicas(
         &mut self,
-        context: &Context,
-        assigned_groups: &[GroupId],
+        assigned_groups: &GroupSet,
+        healthy_groups: &GroupSet,
     ) -> Vec<String> {
-        let previous_groups = std::mem::take(&mut self.groups);
-        let mut lagging_groups = Vec::new();
-        for &group in assigned_groups {
-            let is_healthy = (context.replication.get_group_status(group))
-                .is_some_and(|status| status.is_healthy_voter && status.route.leader.is_some())
-                && context.is_replicated(group);
-            if is_healthy || !self.has_been_ready || previous_groups.contains(&group) {
-                self.groups.insert(group);
-                lagging_groups.extend((!is_healthy).then_some(group));
-            }
+        let mut previous_groups = std::mem::replace(&mut self.groups, assigned_groups.clone());
+        if self.has_been_ready {
+            self.groups -= &(&(assigned_groups - healthy_groups) - &previous_groups);
         }
-        (self.departed_groups).extend(previous_groups.difference(&self.groups));
+        previous_groups -= &self.groups;
+        self.departed_groups |= &previous_groups;
+        let lagging_groups = &self.groups - healthy_groups;
         self.has_been_ready |= lagging_groups.is_empty();
-        describe_lagging_groups(lagging_groups.into_iter())
+        describe_lagging_groups(&lagging_groups)
     }
 }
 
@@ -130,21 +123,17 @@ impl Control {
         }
         (checks.is_broadcasting, checks.is_refresh_due) = (true, false);
         let mut nodes = BTreeSet::from([context.config.node_id]);
-        let groups = self.agent.required_groups.groups.iter();
-        for status in groups.filter_map(|&group| context.replication.get_group_status(group)) {
-            let voters = status.route.voters.iter();
-            nodes.extend(voters.filter(|node| !status.unreachable_voters.contains(node)));
-        }
+        let replication = &context.replication;
+        nodes.extend((replication.iter_partners()).filter(|&node| replication.is_reachable(node)));
         let view = self.agent.get_view();
         let groups = self.agent.required_groups.departed_groups.iter();
-        nodes.extend(
-            (groups.flat_map(|&group| view.iter_candidate_nodes(group)))
-                .filter(|&node| !context.replication.has_peer_failed(node)),
-        );
+        let mut candidates = BTreeSet::new();
+        candidates.extend(groups.flat_map(|group| view.iter_candidate_nodes(group)));
+        nodes.extend((candidates.into_iter()).filter(|&node| !replication.has_peer_failed(node)));
         self.operations.start_broadcast(
             context,
             &Vec::from_iter(nodes),
-            &PeerRequest::GetReport,
+            &PeerRequest::GetConfirmations,
             CONFIRMATION_TIMEOUT,
             BroadcastPurpose::CheckReadiness(std::mem::take(&mut checks.waiters)),
         );
@@ -157,21 +146,26 @@ impl Control {
         broadcast: BroadcastResult,
     ) {
         let mut blockers = self.agent.check_readiness(context);
-        let observations = collect_observations(broadcast);
+        let mut confirmations = Confirmations::default();
+        for response in broadcast.responses.values() {
+            if let PeerResponse::Confirmations(other) = response {
+                confirmations.led_groups |= &other.led_groups;
+                confirmations.unhealthy_groups |= &other.unhealthy_groups;
+                confirmations.unreplaced_groups |= &other.unreplaced_groups;
+            }
+        }
         if blockers.is_empty() {
-            let groups = self.agent.required_groups.groups.iter().copied();
-            blockers = describe_lagging_groups(groups.filter(|&group| {
-                observations.get_leader(group).is_none()
-                    || !observations.is_healthy(group, context.config.node_id)
-            }));
+            let confirmed_groups = &confirmations.led_groups - &confirmations.unhealthy_groups;
+            let groups = &self.agent.required_groups.groups;
+            blockers = describe_lagging_groups(&(groups - &confirmed_groups));
         }
         let view = Arc::clone(self.agent.get_view());
         let departed_groups = &mut self.agent.required_groups.departed_groups;
-        departed_groups.retain(|&group| {
-            view.find_group_nodes(group).is_some()
-                && may_lack_replacement(&observations, group, context.config.node_id)
-        });
-        blockers.extend(departed_groups.first().map(|&group| {
+        *departed_groups -= &(&confirmations.led_groups - &confirmations.unreplaced_groups);
+        *departed_groups = (departed_groups.iter())
+            .filter(|&group| view.find_group_nodes(group).is_some())
+            .collect();
+        blockers.extend(departed_groups.iter().next().map(|group| {
             let (name, other_count) = (describe_group(group), departed_groups.len() - 1);
             format!("{name} and {other_count} other groups have not finished replacing this node")
         }));
@@ -201,23 +195,9 @@ impl Control {
     }
 }
 
-/// Whether no leader confirms that `node` is still a healthy voter of `group`, or has been replaced.
-fn may_lack_replacement(observations: &Observations, group: GroupId, node: NodeId) -> bool {
-    let leader = observations.get_leader(group);
-    let is_promoting = (leader.and_then(|leader| observations.get_live_report(leader)))
-        .is_some_and(|report| report.promoting_groups.contains(&group));
-    leader
-        .and(observations.get_group_report(group))
-        .is_none_or(|report| {
-            is_promoting
-                || report.unhealthy_nodes.contains(&node)
-                || (report.is_reconfiguring && !report.voter_nodes.contains(&node))
-        })
-}
-
-fn describe_lagging_groups(mut groups: impl Iterator<Item = GroupId>) -> Vec<String> {
-    Vec::from_iter(groups.next().map(|group| {
-        let (name, other_count) = (describe_group(group), groups.count());
+fn describe_lagging_groups(groups: &GroupSet) -> Vec<String> {
+    Vec::from_iter(groups.iter().next().map(|group| {
+        let (name, other_count) = (describe_group(group), groups.len() - 1);
         format!(
             "the replicas of {name} and {other_count} other groups have not caught up, or no leader counts them as voters"
         )

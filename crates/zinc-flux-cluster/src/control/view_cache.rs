@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{DemotionDelays, GroupId, NodeId, encode_value};
+use zinc_flux_replication::{DemotionDelays, GroupSet, NodeId, encode_value};
 
 use super::placement::REPLICA_COUNT;
 use crate::context::Context;
@@ -19,7 +19,7 @@ use crate::message::{ClusterView, MemberState};
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,
     /// The groups that the view places on this node.
-    pub assigned_groups: Vec<GroupId>,
+    pub assigned_groups: GroupSet,
     /// In ascending order.
     pub removed_nodes: Vec<NodeId>,
 }
@@ -38,7 +38,7 @@ impl ViewCache {
         }
         let mut cache = Self {
             view: Arc::new(view),
-            assigned_groups: Vec::new(),
+            assigned_groups: GroupSet::default(),
             removed_nodes: Vec::new(),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
+use zinc_flux_replication::{GroupId, GroupSet, LogId, NodeId, Quorums, ReplicaId};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
@@ -36,8 +36,10 @@ pub(crate) enum PeerRequest {
     PushView(ViewUpdate),
     /// Asks for a `PushView` of the changes after the given version.
     FetchView(LogId),
-    /// Returns `Report`.
+    /// Returns `Report`, with all groups.
     GetReport,
+    /// Returns `Confirmations` about the sender.
+    GetConfirmations,
     /// Returns `Probe`.
     ProbeReplica(GroupId),
     /// To the directory. Returns `Holders`; the read is linearizable.
@@ -70,6 +72,7 @@ pub(crate) enum PeerRequest {
 pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
     Report(Box<NodeReport>),
+    Confirmations(Confirmations),
     Probe(Box<ReplicaProbe>),
     Regions(RegionSet),
     /// The version of the directory's view, and the update to it.
@@ -98,7 +101,7 @@ pub struct Reservation {
     pub(crate) boot_id: Option<u64>,
 }
 
-/// A node's periodic summary. Its size depends only on the node's own groups.
+/// A node's periodic summary, with those of its groups that have changed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub(crate) view_version: LogId,
@@ -118,28 +121,103 @@ pub struct NodeReport {
     pub(crate) start_error: Option<String>,
     pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,
-    /// In ascending order, the groups whose replica on this node is missing or cannot vote.
-    pub(crate) lagging_groups: Vec<GroupId>,
-    /// In ascending order of their groups, the replicas that cannot vote or know no leader.
-    pub(crate) leaderless_replicas: Vec<(GroupId, ReplicaSummary)>,
-    /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
-    pub(crate) unhealthy_groups: Vec<GroupId>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,
     /// Whether the process awaits [`Directive::ConfirmDepartures`].
     pub(crate) needs_departures: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.
     pub(crate) unreachable_nodes: BTreeSet<NodeId>,
-    /// In ascending order, the groups whose replica on this node knows of a demotion.
-    pub(crate) demotions: Vec<(GroupId, Demotion)>,
-    /// The led groups that are changing from two voters. They name no demoted node, but need both.
-    pub(crate) promoting_groups: Vec<GroupId>,
-    pub(crate) led_groups: Vec<GroupReport>,
+    /// The nodes that a replica on this node knows as demoted.
+    pub(crate) demotions: Vec<Demotion>,
+    pub(crate) position: ReportPosition,
+    pub(crate) groups: Vec<(GroupId, GroupEntry)>,
     pub(crate) delays: NodeDelays,
 }
 
+impl NodeReport {
+    /// Returns whether both agree in all that placement reads, apart from groups and measurements.
+    pub(crate) fn has_same_condition(&self, other: &Self) -> bool {
+        let [condition, other_condition] = [self, other].map(|report| {
+            (
+                (report.boot_id, report.position.is_complete),
+                (report.is_stopping, report.accepts_leadership),
+                (report.has_hung_disk, &report.silent_partners),
+            )
+        });
+        condition == other_condition
+    }
+}
+
+/// How a report relates to the earlier ones of its process.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReportPosition {
+    /// It increases with each report, from 1.
+    pub number: u64,
+    /// The report to which the groups are a change, or 0 if they replace all earlier ones.
+    pub base_number: u64,
+    /// Whether the report has the last of the changes that were queued when an earlier one began.
+    pub ends_pass: bool,
+    /// Whether every group has been reported since `base_number` was last 0.
+    pub is_complete: bool,
+}
+
+/// What a receiver does with the groups of a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReportContinuity {
+    /// It ignores them, because it has this report or a later one.
+    Repeats,
+    Starts,
+    Continues,
+    /// It discards all groups of the node, and asks for them again.
+    HasGap,
+}
+
+impl ReportPosition {
+    /// The position of a report that stands alone.
+    pub const WHOLE: Self = Self {
+        number: 1,
+        base_number: 0,
+        ends_pass: true,
+        is_complete: true,
+    };
+
+    /// `known_number` is that of the receiver's latest report from the same process.
+    pub fn find_continuity(self, known_number: Option<u64>) -> ReportContinuity {
+        match known_number {
+            Some(number) if self.number <= number => ReportContinuity::Repeats,
+            _ if self.base_number == 0 => ReportContinuity::Starts,
+            Some(number) if self.base_number <= number => ReportContinuity::Continues,
+            _ => ReportContinuity::HasGap,
+        }
+    }
+}
+
+/// A node's part in one group. The default is that of a healthy follower, and of a node that neither
+/// holds a replica nor is meant to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GroupEntry {
+    /// Whether the replica is missing or cannot vote.
+    pub is_lagging: bool,
+    /// Whether the replica votes, but is no healthy voter.
+    pub is_unhealthy: bool,
+    pub demoted_node: Option<NodeId>,
+    /// The replica without its `demotion`, if it cannot vote or knows no leader.
+    pub leaderless_replica: Option<Box<ReplicaSummary>>,
+    pub leadership: Option<Box<GroupReport>>,
+}
+
+/// What the leaders on one node know about another node's replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Confirmations {
+    pub(crate) led_groups: GroupSet,
+    /// Those of them in which the node is demoted, or is a voter that is not replicating.
+    pub(crate) unhealthy_groups: GroupSet,
+    /// Those of them that may depend on the node until it is healthy or replaced.
+    pub(crate) unreplaced_groups: GroupSet,
+}
+
 /// A failed voter that is a learner until it catches up or is replaced.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Demotion {
     pub node: NodeId,
     /// For how long the reporting process has not heard from `node`.
@@ -147,12 +225,14 @@ pub(crate) struct Demotion {
 }
 
 /// A leader's summary of its group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GroupReport {
     pub group: GroupId,
     pub term: u64,
     pub voter_nodes: ReplicaNodes,
     pub is_reconfiguring: bool,
+    /// Whether the group is changing from two voters. It names no demoted node, but needs both.
+    pub is_promoting: bool,
     /// The nodes that the change in progress may add to `voter_nodes`, possibly repeated.
     pub incoming_nodes: Vec<NodeId>,
     /// Whether the replica leads, and every voter is reachable and replicating.
@@ -164,6 +244,37 @@ pub(crate) struct GroupReport {
     pub achieved_tick_hz: Option<f64>,
 }
 
+impl GroupReport {
+    /// Returns the report without its statuses.
+    pub fn from_leader(group: GroupId, replica: ReplicaSummary) -> Self {
+        Self {
+            group,
+            term: replica.term,
+            voter_nodes: replica.voter_nodes,
+            is_reconfiguring: replica.is_reconfiguring,
+            is_promoting: replica.quorums.has_two_outgoing_voters(),
+            incoming_nodes: replica.incoming_nodes,
+            reaches_all_voters: replica.reaches_all_voters,
+            unhealthy_nodes: replica.unhealthy_nodes,
+            status: None,
+            shard_status: None,
+            achieved_tick_hz: None,
+        }
+    }
+
+    /// Returns whether both agree in all but their statuses.
+    pub fn has_same_members(&self, other: &Self) -> bool {
+        let [members, other_members] = [self, other].map(|report| {
+            (
+                (report.term, &report.voter_nodes, &report.incoming_nodes),
+                (report.is_reconfiguring, report.is_promoting),
+                (report.reaches_all_voters, &report.unhealthy_nodes),
+            )
+        });
+        members == other_members
+    }
+}
+
 /// The next step towards a group's intended placement, for its leader to execute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Directive {
@@ -172,9 +283,11 @@ pub enum Directive {
     TransferLeadership(GroupId, NodeId),
     /// For the first of a new shard's nodes.
     CreateShard(ShardPlan),
-    /// For a node that the group's placement no longer names, and that it may not have replaced yet.
-    AwaitReplacement(GroupId),
-    /// For a node that reports `needs_departures`: the response has every `AwaitReplacement` for it.
+    /// For a node that the groups' placements no longer name, and that they may not have replaced yet.
+    AwaitReplacements(GroupSet),
+    /// The report continued one that this leader lacks, so the next must start anew.
+    RestartReports,
+    /// For a node that reports `needs_departures`: `AwaitReplacements` is complete.
     ConfirmDepartures,
     /// For a node without a region's replica, the middle values of the clocks that the directory reads.
     RecordClockRange(RangeInclusive<u64>),
@@ -203,7 +316,7 @@ pub struct ReplicaProbe {
 }
 
 /// The Raft state of one replica.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReplicaSummary {
     pub is_leader: bool,
     /// Whether the replica is a voter that has finished its rejoin.

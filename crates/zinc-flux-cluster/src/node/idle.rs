@@ -26,8 +26,7 @@ impl NodeCore {
         // These also occupy peers or the disk, so they need the rest of the idle period.
         let mut has_progress = self.regions.frame_clock.poll_idle_start(start_time)
             && (self.context.replication.expedite_lazy_followers()
-                | self.context.replication.start_checkpoints()
-                | self.control.expedite_report(&self.context, &self.regions));
+                | self.context.replication.start_checkpoints());
         while self.is_between_frames()
             && let Some(region) = self.regions.find_due_backlog(start_time)
         {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, GroupSet, LogId, NodeId};
 
 use super::backlog::STEP_BYTES;
 use super::commit_latency::CommitLatency;
@@ -463,6 +463,10 @@ impl LocalRegions for RegionHost {
 
     fn count_replicas(&self) -> usize {
         self.replicas.iter().len()
+    }
+
+    fn take_changed_regions(&mut self) -> GroupSet {
+        self.replicas.take_changed_regions()
     }
 
     fn get_status(&self, region: RegionId) -> Option<RegionStatus> {

@@ -1,15 +1,17 @@
 //! The replicas of a node, with their timers and the list of those that have work.
 //!
 //! Invariant: work per wake-up is proportional to the regions that received input or whose timer
-//! is due. Only rare changes, such as a new route or a shutdown, visit every region.
+//! is due. Only a change of the whole node, such as a shutdown, visits every region, in slices.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::GroupSet;
 
 use super::replica::Replica;
+use crate::message::get_group_id;
 
 /// Region timers wake the node only at multiples of this, so that many share one wake-up.
 const TIMER_RESOLUTION_US: u64 = 8000;
@@ -17,13 +19,25 @@ const TIMER_RESOLUTION_US: u64 = 8000;
 struct Entry {
     replica: Box<Replica>,
     is_dirty: bool,
+    /// Whether the region is among `changed_regions`.
+    is_changed: bool,
     timer: Option<Duration>,
+}
+
+impl Entry {
+    fn mark_changed(&mut self, region: RegionId, changed_regions: &mut Vec<RegionId>) {
+        if !std::mem::replace(&mut self.is_changed, true) {
+            changed_regions.push(region);
+        }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct ReplicaSet {
     entries: FxHashMap<RegionId, Entry>,
     dirty_regions: Vec<RegionId>,
+    /// Those that were borrowed for modification since `take_changed_regions`.
+    changed_regions: Vec<RegionId>,
     timers: BTreeSet<(Duration, RegionId)>,
 }
 
@@ -32,6 +46,7 @@ impl ReplicaSet {
         let entry = Entry {
             replica: Box::new(replica),
             is_dirty: false,
+            is_changed: false,
             timer: None,
         };
         self.entries.insert(region, entry);
@@ -47,7 +62,20 @@ impl ReplicaSet {
     }
 
     pub fn get_mut(&mut self, region: RegionId) -> Option<&mut Replica> {
-        Some(&mut self.entries.get_mut(&region)?.replica)
+        let entry = self.entries.get_mut(&region)?;
+        entry.mark_changed(region, &mut self.changed_regions);
+        Some(&mut entry.replica)
+    }
+
+    /// Removes the regions that may have been modified since the last call.
+    pub fn take_changed_regions(&mut self) -> GroupSet {
+        for region in &self.changed_regions {
+            if let Some(entry) = self.entries.get_mut(region) {
+                entry.is_changed = false;
+            }
+        }
+        self.changed_regions.sort_unstable();
+        self.changed_regions.drain(..).map(get_group_id).collect()
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
@@ -67,6 +95,7 @@ impl ReplicaSet {
         if !std::mem::replace(&mut entry.is_dirty, true) {
             self.dirty_regions.push(region);
         }
+        entry.mark_changed(region, &mut self.changed_regions);
         Some(&mut entry.replica)
     }
 
@@ -88,6 +117,7 @@ impl ReplicaSet {
                 continue;
             };
             entry.is_dirty = false;
+            entry.mark_changed(region, &mut self.changed_regions);
             let timeout = advance(&mut entry.replica)?;
             // An early timer is harmless, and costs nothing if a commit precedes it.
             let can_keep_timer = entry.timer.is_some_and(|timer| {

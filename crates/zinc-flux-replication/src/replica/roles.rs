@@ -23,6 +23,8 @@ pub(crate) struct FollowerRole {
 pub(crate) struct Roles {
     pub term: u64,
     pub membership_id: LogId,
+    /// A replica without state has the ID of a membership, but not its members.
+    pub is_initialized: bool,
     pub is_leader: bool,
     /// One per follower on a leader, and its own on a follower that has a leader.
     pub followers: SmallVec<[FollowerRole; 2]>,
@@ -85,6 +87,7 @@ impl Replica {
         Roles {
             term: consensus.raft.term,
             membership_id: membership.id,
+            is_initialized: self.is_initialized(),
             is_leader: self.leadership.is_some(),
             followers,
             is_steady,

@@ -10,7 +10,8 @@ use crate::context::Context;
 use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
 use crate::{
-    DemotionDelays, GroupId, GroupSet, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest,
+    DemotionDelays, GroupId, GroupSet, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route,
+    SnapshotRequest,
 };
 
 /// A refused operation on a group. It changed nothing.
@@ -355,6 +356,15 @@ impl Replication {
             groups.extend(self.groups.dirty_groups.iter().copied());
         }
         groups
+    }
+
+    /// Records that the caller keeps a copy of the status of `group`. If that shows an input which
+    /// `process` has yet to handle, the group counts as changed afterwards, even if it is as before.
+    pub fn track_status(&mut self, group: GroupId) {
+        if let Some(replica) = self.groups.replicas.get_mut(&group) {
+            replica.index.roles.is_steady &=
+                replica.describe_roles(&self.context) == replica.index.roles;
+        }
     }
 
     /// Whether the status of some groups may have changed without being in

@@ -37,7 +37,8 @@ impl Replication {
     pub(super) fn get_next_check_time(&self) -> Duration {
         let context = &self.context;
         let needs_retransmit = |group| {
-            (self.groups.replicas.get(group)).is_some_and(|replica| replica.needs_retransmit(context))
+            (self.groups.replicas.get(group))
+                .is_some_and(|replica| replica.needs_retransmit(context))
         };
         let has_work = context.has_route_changes
             || !self.staged_groups.is_empty()

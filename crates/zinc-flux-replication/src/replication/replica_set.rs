@@ -33,7 +33,8 @@ impl PeerChangeLog {
     /// Applies the changes that `replica` has missed. Returns whether any of them concerns it.
     fn update_replica(&self, replica: &mut Replica) -> bool {
         let applied_count = std::mem::replace(&mut replica.index.peer_change_count, self.count);
-        let missed_changes = &self.changes[self.changes.len() - (self.count - applied_count) as usize..];
+        let missed_changes =
+            &self.changes[self.changes.len() - (self.count - applied_count) as usize..];
         (missed_changes.iter().flatten()).fold(false, |is_concerned, &(node, change)| {
             replica.handle_peer_change(node, change) | is_concerned
         })
@@ -201,7 +202,9 @@ impl ReplicaSet {
             if let Some(replica) = self.replicas.get_mut(group)
                 && !is_applied(*group, replica)
             {
-                replica.index.peer_change_count = log.count;
+                replica.index.peer_change_count = self.peer_changes.count;
+                // Its status shows the change anyway.
+                self.mark_dirty(*group);
             }
         }
     }

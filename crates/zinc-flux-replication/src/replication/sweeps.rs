@@ -114,13 +114,13 @@ impl Replication {
                 false => SLICE_COST,
             };
         }
-        sweeps.peer_changes.visit_groups(|group| {
-            match groups.apply_peer_changes(group) {
+        sweeps
+            .peer_changes
+            .visit_groups(|group| match groups.apply_peer_changes(group) {
                 None => VISIT_COST,
                 Some(replica) if replica.get_leader_node().is_none() => ELECTION_COST,
                 Some(_) => 2 * VISIT_COST,
-            }
-        });
+            });
         if sweeps.peer_changes.groups.is_empty() {
             groups.clear_peer_changes();
         }

@@ -71,9 +71,23 @@ impl DirectivePlanner {
         let directive = (!is_delayed)
             .then(|| self.choose_directive(view, observations, group))
             .flatten();
-        (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
+        (self.incoming_nodes).record_report(observations.now, report, directive.as_ref());
         (self.moves).record_report(view, observations, group, is_delayed);
         directive
+    }
+
+    /// Returns whether `group` needs no step and no further report until it or its placement changes.
+    pub fn is_settled(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+    ) -> bool {
+        let is_placed = (view.find_group_nodes(group)).is_some_and(|nodes| match group {
+            GroupId::DIRECTORY => observations.is_placed_on(group, nodes),
+            _ => observations.is_settled_on(group, nodes),
+        });
+        is_placed && !self.incoming_nodes.awaits_report(group)
     }
 
     fn choose_directive(

@@ -10,6 +10,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
 use super::quantities::QuantityCoordinator;
+use super::round_pacer::RoundPacer;
 use super::scheduler::Scheduler;
 use super::service::ChangeRequest;
 use super::shard_attempts::{plan_attempt, plan_confirmation};
@@ -54,6 +55,7 @@ pub(super) struct DirectoryLeader {
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
     next_round_time: Duration,
+    round_pacer: RoundPacer,
     round_count: u64,
     push_queue: BTreeSet<NodeId>,
     push_times: BTreeMap<NodeId, Duration>,
@@ -79,6 +81,7 @@ impl DirectoryLeader {
             start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
+            round_pacer: RoundPacer::default(),
             round_count: 0,
             push_queue: BTreeSet::new(),
             push_times: BTreeMap::new(),
@@ -129,7 +132,13 @@ impl DirectoryLeader {
         self.audits.send_due_requests(context);
         if now >= self.next_round_time {
             self.next_round_time = now + ROUND_INTERVAL;
-            self.run_round(context, view);
+            let is_due = self.round_pacer.poll_round(view, &mut self.observations);
+            if is_due || !is_large_world(context, view) {
+                self.run_round(context, view);
+            } else {
+                (self.scheduler.healer).begin_round(view, &self.observations);
+            }
+            self.announce_leadership(view);
         }
         if !self.push_queue.is_empty() && now >= self.next_push_time {
             self.next_push_time = now + PUSH_INTERVAL;
@@ -148,7 +157,7 @@ impl DirectoryLeader {
         let observations = &self.observations;
         let has_leader =
             |(group, _)| !is_region_group(group) || observations.get_leader(group).is_some();
-        if view.iter_groups().all(has_leader) {
+        if self.recovery_count == 0 || view.iter_groups().all(has_leader) {
             observations.max_epoch
         } else {
             (observations.max_epoch).max(self.recovery_count * EPOCH_COUNT_PER_RECOVERY)
@@ -239,6 +248,9 @@ impl DirectoryLeader {
         self.audits
             .watch_for_faults(context, view, &self.observations);
         self.observations.drop_deleted_groups(view);
+    }
+
+    fn announce_leadership(&mut self, view: &ClusterView) {
         self.round_count += 1;
         if self
             .round_count
@@ -297,39 +309,51 @@ impl DirectoryLeader {
             .is_none_or(|member| member.descriptor != descriptor)
             // The node may lack the format, which its next report shows.
             && !self.is_finalizing_upgrade()
+            && report.version.max_format_version >= state.format_version
         {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
         }
-        if view.world.is_some() && !view.members.contains_key(&node) {
+        if view.world.is_some()
+            && !view.members.contains_key(&node)
+            && (report.groups.iter()).any(|(_, entry)| entry.leadership.is_some())
+        {
             // A lossy recovery has discarded its registration, and placement knows only members.
-            report.led_groups.clear();
+            report.position.base_number = u64::MAX;
         }
         let update = self.plan_update(view, node, report.view_version);
         let clock_range_ms = (report.replica_count == 0 && node != context.config.node_id)
             .then(|| context.peer_clocks.find_recent_range_ms(context.now));
         let needs_departures = report.needs_departures;
-        self.observations.record_report(node, report);
+        let ends_pass = report.position.ends_pass;
+        let is_accepted = self.observations.record_report(node, report);
+        if !(is_accepted && ends_pass) {
+            let directives = (clock_range_ms.map(Directive::RecordClockRange).into_iter())
+                .chain((!is_accepted).then_some(Directive::RestartReports));
+            return Ok(Some(
+                PeerResponse::Directives(update, directives.collect()).into(),
+            ));
+        }
         self.advance_registry(context, state);
         self.advance_creation(context, state);
-        let groups = self.observations.get_led_groups(node).iter();
-        let directives = groups.filter_map(|&group| {
-            self.scheduler
-                .plan_directive(view, &self.observations, group)
-        });
+        let max_count = 2 * context.config.max_slice_group_count;
+        let directives =
+            (self.scheduler).plan_directives(view, &mut self.observations, node, max_count);
         let mut replacements = self.observations.list_pending_replacements(view, node);
         // A new leader may lack the reports that name the node.
         let confirms_departures = needs_departures
             && (self.observations.now >= self.start_time + LIVENESS_TIMEOUT
                 || self.observations.count_live_members(view) == view.iter_members().count());
         if confirms_departures {
-            replacements.extend(self.observations.list_possible_departures(view, node));
+            replacements |= &self.observations.list_possible_departures(view, node);
         }
+        let replacements = Some(replacements).filter(|groups| !groups.is_empty());
         let directives = directives
+            .into_iter()
             .chain(confirms_departures.then_some(Directive::ConfirmDepartures))
             .chain(clock_range_ms.map(Directive::RecordClockRange))
             .chain(plan_shard_creation(view, node))
-            .chain(replacements.into_iter().map(Directive::AwaitReplacement));
+            .chain(replacements.map(Directive::AwaitReplacements));
         Ok(Some(
             PeerResponse::Directives(update, directives.collect()).into(),
         ))
@@ -421,6 +445,7 @@ impl DirectoryLeader {
                 for &(group, _) in changes {
                     self.scheduler
                         .handle_placement_change(context.now.monotonic, group);
+                    self.observations.mark_unsettled(group);
                     self.push_queue.extend(self.observations.get_leader(group));
                 }
             }
@@ -476,6 +501,11 @@ impl DirectoryLeader {
             send_outcome(context, reply_to, outcome);
         }
     }
+}
+
+/// Returns whether a visit of every region takes longer than the node's lock should be held.
+pub(super) fn is_large_world(context: &Context, view: &ClusterView) -> bool {
+    view.regions.len() > 2 * context.config.max_slice_group_count
 }
 
 fn build_round_input<'a>(

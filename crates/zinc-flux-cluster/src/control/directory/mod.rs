@@ -17,6 +17,7 @@ mod reads;
 mod region_meter;
 mod request_keys;
 mod request_results;
+mod round_pacer;
 mod scheduler;
 mod service;
 mod shard_attempts;

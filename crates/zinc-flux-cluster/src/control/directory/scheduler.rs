@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-use zinc_flux_replication::GroupId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::balancing::Balancer;
 use super::directives::DirectivePlanner;
@@ -14,12 +14,14 @@ use super::shards::plan_shard_move;
 use crate::control::observations::Observations;
 use crate::control::placement::{Planner, REPLICA_COUNT, Topology};
 use crate::message::peer::Directive;
-use crate::message::{ClusterView, ReplicaNodes};
+use crate::message::{ClusterView, ReplicaNodes, is_region_group};
 
 pub(super) struct Scheduler {
     pub healer: Healer,
     pub balancer: Balancer,
     pub directives: DirectivePlanner,
+    /// By node, the region at which its next directives begin, if the latest ones have not reached all.
+    next_groups: FxHashMap<NodeId, GroupId>,
 }
 
 impl Scheduler {
@@ -28,6 +30,7 @@ impl Scheduler {
             healer: Healer::new(now),
             balancer: Balancer::new(now, max_fast_region_count),
             directives: DirectivePlanner::default(),
+            next_groups: FxHashMap::default(),
         }
     }
 
@@ -85,14 +88,53 @@ impl Scheduler {
         changes
     }
 
-    /// Returns the next step for `group`, whose leader has just reported.
-    pub fn plan_directive(
+    /// Returns the next steps for the groups of `node`, which has just reported. It visits the directory,
+    /// the registry and at most `max_count` regions, in turn, of those that may not be settled.
+    pub fn plan_directives(
         &mut self,
         view: &ClusterView,
-        observations: &Observations,
-        group: GroupId,
-    ) -> Option<Directive> {
-        let is_delayed = self.balancer.is_move_delayed(observations.now, group);
-        (self.directives).plan_directive(view, observations, group, is_delayed)
+        observations: &mut Observations,
+        node: NodeId,
+        max_count: usize,
+    ) -> Vec<Directive> {
+        let Some((led_groups, unsettled_groups)) = observations.get_claimed_groups(node) else {
+            return Vec::new();
+        };
+        let is_led =
+            |observations: &Observations, group| observations.get_leader(group) == Some(node);
+        if cfg!(debug_assertions) {
+            for group in (led_groups - unsettled_groups)
+                .iter()
+                .filter(|&group| is_region_group(group))
+            {
+                assert!(
+                    !is_led(observations, group)
+                        || view.find_group_nodes(group).is_none()
+                        || self.directives.is_settled(view, observations, group),
+                    "region {group} of node {node} is not settled, and no report would visit it"
+                );
+            }
+        }
+        let first_group = self.next_groups.remove(&node).unwrap_or(GroupId::DIRECTORY);
+        let mut regions = (unsettled_groups.iter_downward_from(first_group))
+            .filter(|&group| is_region_group(group));
+        let mut groups = Vec::from_iter(regions.by_ref().take(max_count));
+        self.next_groups
+            .extend(regions.next().map(|group| (node, group)));
+        drop(regions);
+        groups.extend((led_groups.iter().rev()).take_while(|&group| !is_region_group(group)));
+        groups.sort_unstable();
+        let mut directives = Vec::new();
+        for group in groups {
+            if is_led(observations, group) {
+                let is_delayed = self.balancer.is_move_delayed(observations.now, group);
+                let planner = &mut self.directives;
+                directives.extend(planner.plan_directive(view, observations, group, is_delayed));
+                if planner.is_settled(view, observations, group) {
+                    observations.mark_settled(node, group);
+                }
+            }
+        }
+        directives
     }
 }

@@ -493,6 +493,7 @@ impl DirectoryLeader {
         let groups = view.iter_groups().filter(|&(group, target_nodes)| {
             target_nodes.contains(&node)
                 || (self.scheduler.directives.incoming_nodes).may_add_node(
+                    &self.observations,
                     group,
                     node,
                     may_be_running,
