@@ -25,7 +25,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the old leader waits for the election to begin after its last commit, and to end.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 /// The retransmission interval is this or half a sync, plus the handover's age divided by `RETRY_AGE_DIVISOR`.
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_AGE_DIVISOR: u32 = 16;
 /// Further messages that would be deferred are dropped, like lost packets.
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 32;
