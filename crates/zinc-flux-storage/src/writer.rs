@@ -3,7 +3,7 @@
 //! Invariant: a segment is overwritten or removed only after a durable batch has declared all its
 //! batches dead. Segments are ordered by their contents, not their names, so switching segments
 //! needs no rename and no directory sync. While no free segment is ready, or the process has no
-//! descriptor to open it, the current one grows.
+//! thread to create it or no descriptor to open it, the current one grows.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -216,7 +216,7 @@ impl WalWriter {
         self.record_batch_size(byte_count);
         self.release_segments(batch.header.first_live_position);
         let live_bytes = end.position - batch.header.first_live_position;
-        self.resize_free_list(live_bytes, batch.peak_live_bytes)?;
+        self.resize_free_list(live_bytes, batch.peak_live_bytes);
         batch.is_durable = true;
         self.is_poisoned = false;
         Ok(())
@@ -263,9 +263,9 @@ impl WalWriter {
 
     /// Starts creating a segment if none is free, or removing one that `peak_live_bytes` does not
     /// need. `live_bytes` is no guide to that: it drops whenever many groups checkpoint together.
-    fn resize_free_list(&mut self, live_bytes: u64, peak_live_bytes: u64) -> Result<(), IoError> {
+    fn resize_free_list(&mut self, live_bytes: u64, peak_live_bytes: u64) {
         if self.background_task.is_some() {
-            return Ok(());
+            return;
         }
         let segment_bytes = (peak_live_bytes / SEGMENTS_PER_LOG)
             .max(self.config.wal_max_bytes / 4)
@@ -277,12 +277,13 @@ impl WalWriter {
                 .clamp(self.config.min_segment_bytes, segment_bytes)
                 .next_multiple_of(self.sector_bytes as u64);
             let is_zero_filled = self.large_batch_excess_bytes <= 0;
-            return self.start_background_task(move |file_system| {
+            self.start_background_task(move |file_system| {
                 create_segment(file_system, number, size, is_zero_filled).map(Some)
             });
+            return;
         }
         if self.free_segments.len() < 2 {
-            return Ok(());
+            return;
         }
         // The first and the last segment of the log are partly used, and one more must be free.
         let required_bytes = peak_live_bytes.saturating_add(3 * segment_bytes);
@@ -294,26 +295,32 @@ impl WalWriter {
             |segment: &mut Segment| total_bytes - segment.capacity_bytes >= required_bytes;
         if let Some(segment) = self.free_segments.pop_back_if(is_surplus) {
             let name = format_segment_name(segment.number);
-            return self.start_background_task(move |file_system| {
+            let has_started = self.start_background_task(move |file_system| {
                 file_system
                     .remove_file(&name)
                     .with_operation("remove", &name)
                     .map(|()| None)
             });
+            if !has_started {
+                self.free_segments.push_back(segment);
+            }
         }
-        Ok(())
     }
 
+    /// Returns whether the task has started. If the process gets no thread, the next batch retries.
     fn start_background_task(
         &mut self,
         task: impl FnOnce(&dyn FileSystem) -> TaskResult + Send + 'static,
-    ) -> Result<(), IoError> {
+    ) -> bool {
         let (sender, receiver) = mpsc::sync_channel(1);
         let file_system = Arc::clone(&self.file_system);
-        self.background_task = Some(receiver);
-        self.file_system
-            .spawn_task(Box::new(move || drop(sender.send(task(&*file_system)))))
-            .with_operation("start a thread for", DATA_DIRECTORY)
+        let run_task = Box::new(move || drop(sender.send(task(&*file_system))));
+        self.background_task = self
+            .file_system
+            .spawn_task(run_task)
+            .ok()
+            .map(|()| receiver);
+        self.background_task.is_some()
     }
 
     /// Collects a finished background task and returns the number of bytes that it zero-filled.

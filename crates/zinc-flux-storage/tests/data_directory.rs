@@ -504,3 +504,22 @@ fn writes_nothing_to_a_directory_that_has_replaced_the_locked_one() {
     assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
     assert!(synced_count > 0 && count_entries(&moved_path) >= synced_count);
 }
+
+#[test]
+fn keeps_writing_while_the_process_gets_no_thread() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+    let initial_file_count = disk.list_files().unwrap().len();
+    for index in 1..=40 {
+        disk.set_out_of_threads(index <= 20);
+        wal.append_entry(0, 1, index, 0, &[1; 40_000]);
+        sync_batch(&mut wal, &mut writer);
+        assert_eq!(
+            disk.list_files().unwrap().len() > initial_file_count,
+            index > 20
+        );
+    }
+    drop(writer);
+    let (_, _, recovered) = open(disk, create_config()).unwrap();
+    assert_eq!(recovered.groups[&0].entries.len(), 40);
+}

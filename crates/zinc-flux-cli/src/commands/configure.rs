@@ -62,7 +62,7 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     if !arguments.data_dir.starts_with(SYSTEMD_STATE_DIRECTORY) {
         print_line(format!(
             "The systemd unit can write only to {SYSTEMD_STATE_DIRECTORY}. On each host, create {0:?} for the user zinc-flux, \
-             and add this with `systemctl edit zinc-flux@`:\n  [Service]\n  ReadWritePaths={0:?}",
+             and add this with `systemctl edit zinc-flux@`:\n  [Unit]\n  RequiresMountsFor={0:?}\n  [Service]\n  ReadWritePaths={0:?}",
             arguments.data_dir
         ))?;
     }

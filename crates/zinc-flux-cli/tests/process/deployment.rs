@@ -132,6 +132,10 @@ fn runbook_restores_into_a_directory_that_the_systemd_unit_can_write() {
 
     let output = workspace.run_command("configure a.invalid --data-dir /srv/world");
     assert!(output.contains("ReadWritePaths=\"/srv/world\""), "{output}");
+    assert!(
+        output.contains("RequiresMountsFor=\"/srv/world\""),
+        "{output}"
+    );
 }
 
 fn load_node_config(workspace: &Workspace, node: usize) -> NodeConfig {

@@ -40,6 +40,7 @@ struct Disk {
     lock: Weak<()>,
     is_full: bool,
     is_out_of_descriptors: bool,
+    is_out_of_threads: bool,
     is_write_only: bool,
     remaining_sync_count: Option<u32>,
     /// The alignment below which writes fail, if it exceeds `SECTOR_BYTES`.
@@ -146,6 +147,11 @@ impl SimulatedFileSystem {
     /// Makes `open_file` fail with `EMFILE` while `is_out_of_descriptors` is set.
     pub fn set_out_of_descriptors(&self, is_out_of_descriptors: bool) {
         self.get_disk().is_out_of_descriptors = is_out_of_descriptors;
+    }
+
+    /// Makes `spawn_task` fail with `EAGAIN` while `is_out_of_threads` is set.
+    pub fn set_out_of_threads(&self, is_out_of_threads: bool) {
+        self.get_disk().is_out_of_threads = is_out_of_threads;
     }
 
     /// Makes writes fail with `InvalidInput` unless they are aligned to `sector_bytes`.
@@ -311,6 +317,9 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn spawn_task(&self, task: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        if self.get_disk().is_out_of_threads {
+            return Err(io::Error::from_raw_os_error(libc::EAGAIN));
+        }
         task();
         Ok(())
     }

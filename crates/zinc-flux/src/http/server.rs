@@ -100,7 +100,13 @@ impl HttpServer {
 impl Drop for HttpServer {
     fn drop(&mut self) {
         // A runtime cannot be dropped inside the host's own runtime.
-        thread::scope(|scope| drop(scope.spawn(|| self.runtime = None)));
+        thread::scope(|scope| {
+            drop(thread::Builder::new().spawn_scoped(scope, || self.runtime = None))
+        });
+        // It remains if the process gets no thread.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
         if let Some(thread) = self.stream_thread.take() {
             self.streams.stop_reading(thread.thread());
             if thread.join().is_err() {

@@ -98,7 +98,8 @@ impl Transport {
             .peers
             .entry(peer_id)
             .or_default()
-            .poll_socket_address(address)?
+            .resolver
+            .poll_address(now, address)?
         else {
             self.schedule_sweep(now + RESOLVER_POLL_INTERVAL);
             return Ok(());

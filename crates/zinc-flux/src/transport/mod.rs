@@ -12,6 +12,7 @@ mod lifecycle;
 mod message;
 mod peer;
 mod polling;
+mod resolver;
 mod stream;
 #[cfg(test)]
 mod tests;

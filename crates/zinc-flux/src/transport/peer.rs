@@ -3,9 +3,6 @@
 //! Invariant: the packet queue is bounded, and no method blocks, name resolution included.
 
 use std::collections::VecDeque;
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use mio::Token;
@@ -13,6 +10,7 @@ use zinc_flux_replication::MAX_PACKET_BYTES;
 
 use super::error::ConnectionError;
 use super::message::HEADER_BYTES;
+use super::resolver::Resolver;
 
 /// A queue that holds this many bytes drops further packets. The protocols retransmit.
 pub(super) const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -36,30 +34,10 @@ pub(super) struct Peer {
     pub has_logged_failure: bool,
     pub next_warning_time: Duration,
     pub queue: PacketQueue,
-    resolver: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+    pub resolver: Resolver,
 }
 
 impl Peer {
-    /// Returns the next socket address to try for `address`, or `None` while a lookup runs.
-    pub fn poll_socket_address(&mut self, address: &str) -> io::Result<Option<SocketAddr>> {
-        if let Ok(socket_address) = address.parse() {
-            return Ok(Some(socket_address));
-        }
-        if let Some(resolver) = self.resolver.take_if(|resolver| resolver.is_finished()) {
-            let addresses = resolver
-                .join()
-                .map_err(|_| io::Error::other("the resolver panicked"))??;
-            let index = (self.failed_dial_count as usize).checked_rem(addresses.len());
-            return Ok(Some(addresses[index.ok_or(io::ErrorKind::NotFound)?]));
-        }
-        if self.resolver.is_none() {
-            let address = address.to_owned();
-            let builder = thread::Builder::new().name("flux-resolver".into());
-            self.resolver = Some(builder.spawn(move || Ok(address.to_socket_addrs()?.collect()))?);
-        }
-        Ok(None)
-    }
-
     /// Discards the packets that `error` has outdated, and delays the next attempt with jitter.
     pub fn handle_dial_failure(
         &mut self,
@@ -76,6 +54,7 @@ impl Peer {
         };
         self.next_dial_time = now + delay.mul_f64(0.5 + random.f64() / 2.0);
         self.failed_dial_count = self.failed_dial_count.wrapping_add(1);
+        self.resolver.skip_address();
         std::iter::from_fn(|| self.queue.pop())
             .take(discard_count)
             .for_each(drop);

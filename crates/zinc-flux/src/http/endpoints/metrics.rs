@@ -3,12 +3,17 @@
 //! Only the directory's leader exports the `cluster_` and `quantity_` series, so that the cost of
 //! scraping a node does not grow with the cluster.
 
+mod exposition;
+mod process;
+
 use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_TYPE, VARY};
 use axum::response::IntoResponse;
+use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -27,15 +32,16 @@ use crate::{IoMetrics, NodeHandle};
 
 /// A scrape omits the directory's series after this time.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
-const OPEN_METRICS_CONTENT_TYPE: &str =
-    "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type QuantityGauges = Family<[(&'static str, String); 1], Gauge<f64, std::sync::atomic::AtomicU64>>;
 
-/// Returns the node's metrics in the OpenMetrics text format.
+/// Returns the node's metrics in the Prometheus text format, or in OpenMetrics if `Accept` prefers that.
 #[utoipa::path(get, path = "/metrics",
-    responses((status = OK, content_type = "application/openmetrics-text")))]
-pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<impl IntoResponse> {
+    responses((status = OK, content(("text/plain"), ("application/openmetrics-text")))))]
+pub async fn get_metrics(
+    Extension(session): Extension<Session>,
+    headers: HeaderMap,
+) -> ApiResult<impl IntoResponse> {
     let node = &session.server.node;
     let mut registry = Registry::with_prefix("zinc_flux");
     let is_ready = check_readiness(State(session.server.clone())).await.is_ok();
@@ -65,10 +71,13 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
         register_overload_metrics(&mut registry, &status);
         register_quantity_metrics(&mut registry, status.last_audit);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
+    let (mut text, mut process_registry) = (String::new(), Registry::with_prefix("process"));
+    process::register_process_metrics(&mut process_registry);
+    encode_registry(&mut text, &process_registry)
+        .and_then(|()| encode(&mut text, &registry))
         .map_err(ApiError::from_internal)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text))
+    let (content_type, text) = exposition::negotiate_format(&headers, text);
+    Ok(([(CONTENT_TYPE, content_type), (VARY, "accept")], text))
 }
 
 #[derive(Debug)]

@@ -6,6 +6,7 @@ mod clocks;
 mod commands;
 mod large_snapshots;
 mod limits;
+mod metrics;
 mod read_stream;
 mod reads;
 mod retries;
