@@ -13,7 +13,8 @@ pub struct CommitId {
     pub region: RegionId,
     /// The term of the leader that proposed it.
     pub term: u64,
-    /// Its position in the region's log.
+    /// Its position in the region's log. That of an announced tick may be lower by the changes of the
+    /// replica set that directly precede it.
     pub index: u64,
 }
 
