@@ -39,6 +39,38 @@ pub struct Account {
     pub made_offers: Vec<MadeOffer>,
 }
 
+/// The parameters of a page of a region's accounts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// The `next_after` of the previous page. The default starts at the lowest ID.
+    pub after: Option<AccountKey>,
+    /// The most accounts to return, at least 1. The default and maximum is 1,024.
+    pub limit: Option<u32>,
+}
+
+/// An account without its entries and offers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountSummary {
+    /// The account's ID.
+    pub account: AccountKey,
+    /// The non-zero balances, by quantity name.
+    pub balances: BTreeMap<String, Amount>,
+    /// The bytes that its entries count against limits.
+    pub state_bytes: u64,
+}
+
+/// Consecutive accounts of a region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountPage {
+    /// In ascending order of ID.
+    pub accounts: Vec<AccountSummary>,
+    /// The `after` of the next page; absent on the last one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_after: Option<AccountKey>,
+}
+
 /// An offer that an account has received.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Offer {

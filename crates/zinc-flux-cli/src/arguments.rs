@@ -474,6 +474,20 @@ pub enum Group {
 
 #[derive(Subcommand)]
 pub enum AccountCommand {
+    /// Show the accounts that a region holds, by ascending ID
+    List {
+        /// The region's ID
+        region: u32,
+        /// Start after this account ID
+        #[arg(long, value_name = "ACCOUNT")]
+        after: Option<u64>,
+        /// The most accounts to show [default: all]
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+        limit: Option<u32>,
+        /// Print one JSON object per account
+        #[arg(long)]
+        json: bool,
+    },
     /// Carry all accounts with one ID to one region, where they become one and lose nothing
     Merge {
         /// The ID that `status` names

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
 use zinc_flux_api::{
-    Account, Audit, AuditList, AuditRequest, CellQuery, CellRange, ChangeQuery, ChangeSet,
-    FeedPage, FeedQuery, RegionCut, World,
+    Account, AccountPage, AccountQuery, Audit, AuditList, AuditRequest, CellQuery, CellRange,
+    ChangeQuery, ChangeSet, FeedPage, FeedQuery, RegionCut, World,
 };
 
 use crate::routes::NodeUrl;
@@ -38,6 +38,18 @@ impl Client {
         let request = ApiRequest::new(Method::GET, format!("/v1/accounts/{account}"));
         self.transport
             .fetch_json(request.with_query([("region_hint", region_hint)]))
+            .await
+    }
+
+    /// Reads a page of the accounts that `region` holds, by ascending ID. Pass its `next_after` as `after`
+    /// for the next one.
+    pub async fn list_accounts(
+        &self,
+        region: u32,
+        query: &AccountQuery,
+    ) -> Result<AccountPage, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::for_region(Method::GET, region, "accounts").with_query(query))
             .await
     }
 

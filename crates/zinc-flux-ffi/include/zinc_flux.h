@@ -623,6 +623,12 @@ ZfStatus zf_tick_get_balances(const struct ZfTick *tick,
                               uint64_t *balances,
                               size_t quantity_count);
 
+// Writes whether the state of `account` is in memory, or the region lacks the account. Otherwise the
+// node loads it after this tick, and a use in this tick waits for the disk.
+ZfStatus zf_tick_request_account_state(struct ZfTick *tick,
+                                       uint64_t account,
+                                       bool *is_loaded);
+
 // Borrows the application state under `key` until the tick's next write or its end: that of
 // `*account`, or the region's own if `account` is NULL.
 ZfStatus zf_tick_get_state(const struct ZfTick *tick,

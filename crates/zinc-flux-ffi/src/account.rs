@@ -5,9 +5,9 @@ use std::mem::MaybeUninit;
 
 use zinc_flux::{Account, AccountId, OpenTick, QuantityId, Refusal, StateEntry};
 
-use crate::arguments::{borrow_array_mut, borrow_text};
+use crate::arguments::{borrow_array_mut, borrow_text, require_pointer};
 use crate::status::{CallResult, Failure, ZfStatus};
-use crate::tick::{ZfTick, call_tick, read_tick};
+use crate::tick::{ZfTick, call_tick, read_tick, write_tick};
 
 /// One value of application state. It borrows from the tick or reply that returned it.
 #[repr(C)]
@@ -65,9 +65,9 @@ pub unsafe extern "C" fn zf_tick_list_accounts(
     read_tick(tick, "account_count", account_count, |tick| {
         // SAFETY: the crate's pointer contract.
         let outputs = unsafe { borrow_array_mut("accounts", accounts, capacity) }?;
-        let accounts = tick.get_accounts().range(AccountId(first_account)..);
+        let accounts = tick.get_accounts().list_ids(AccountId(first_account)..);
         let mut written_count = 0;
-        for (output, (account, _)) in outputs.iter_mut().zip(accounts) {
+        for (output, account) in outputs.iter_mut().zip(accounts) {
             output.write(account.0);
             written_count += 1;
         }
@@ -88,6 +88,21 @@ pub unsafe extern "C" fn zf_tick_get_balances(
         let account = find_account(tick, AccountId(account))?;
         // SAFETY: the crate's pointer contract.
         unsafe { copy_balances(&account.balances, balances, quantity_count) }
+    })
+}
+
+/// Writes whether the state of `account` is in memory, or the region lacks the account. Otherwise the
+/// node loads it after this tick, and a use in this tick waits for the disk.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_tick_request_account_state(
+    tick: Option<&mut ZfTick>,
+    account: u64,
+    is_loaded: Option<&mut MaybeUninit<bool>>,
+) -> ZfStatus {
+    write_tick(tick, |tick, _| {
+        let output = require_pointer("is_loaded", is_loaded)?;
+        output.write(tick.request_account_state(AccountId(account)));
+        Ok(())
     })
 }
 

@@ -16,6 +16,9 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_tick_get_balances(nint tick, ulong account, ulong* balances, nuint quantityCount);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_request_account_state(nint tick, ulong account, bool* isLoaded);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_tick_get_state(nint tick, ulong* account, byte* key, ZfStateView* view);
 
     [DllImport(LibraryName, ExactSpelling = true)]

@@ -44,6 +44,24 @@ unsafe partial struct Tick
         }
     }
 
+    /// <summary>Writes whether the state of <c>account</c> is in memory, or the region lacks the account. Otherwise the
+    /// node loads it after this tick, and a use in this tick waits for the disk.</summary>
+    public bool RequestAccountState(ulong account)
+    {
+        TryRequestAccountState(account, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="RequestAccountState"/>, but returns the status instead of throwing it.</summary>
+    public Status TryRequestAccountState(ulong account, out bool isLoaded)
+    {
+        using var lease = _handle.Acquire();
+        bool output;
+        Status status = NativeMethods.zf_tick_request_account_state(lease.Pointer, account, &output);
+        isLoaded = status == Status.Ok ? output : default!;
+        return status;
+    }
+
     /// <summary>Borrows the application state under <c>key</c> until the tick's next write or its end: that of
     /// <c>*account</c>, or the region's own if <c>account</c> is NULL.</summary>
     public StateView GetState(ulong? account, string key)

@@ -1,4 +1,4 @@
-//! `account merge` and `account rebuild-registry`.
+//! `account list`, `account merge` and `account rebuild-registry`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zinc_flux::{AccountId, RegionState};
-use zinc_flux_api::{Account, Operation};
+use zinc_flux_api::{Account, AccountKey, AccountQuery, Operation};
 use zinc_flux_blob::Snapshot;
 use zinc_flux_client::Client;
 
@@ -14,7 +14,7 @@ use super::audit::{download_cut, require_all_regions, retry_evicted_cut, take_cu
 use crate::arguments::{AccountCommand, Connected};
 use crate::connection::{CONCURRENT_REQUEST_COUNT, choose_transfer_count};
 use crate::failure::Failure;
-use crate::output::{format_list, print_line, print_table};
+use crate::output::{format_list, print_line, print_table, try_print_line};
 use crate::transfers::TransferGroup;
 
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,6 +23,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub async fn run_account_command(arguments: Connected<AccountCommand>) -> Result<()> {
     let client = arguments.connection.create_client()?;
     match arguments.command {
+        AccountCommand::List {
+            region,
+            after,
+            limit,
+            json,
+        } => {
+            let after = after.map(AccountKey::from);
+            list_accounts(&client, region, AccountQuery { after, limit }, json).await
+        }
         AccountCommand::Merge {
             account,
             into,
@@ -42,6 +51,40 @@ pub async fn run_account_command(arguments: Connected<AccountCommand>) -> Result
             print_line(
                 "The registry is reading the regions. `zinc-flux status` lists any that it waits for.",
             )
+        }
+    }
+}
+
+/// Prints each page as it arrives, so the columns have fixed widths.
+async fn list_accounts(
+    client: &Client,
+    region: u32,
+    mut query: AccountQuery,
+    is_json: bool,
+) -> Result<()> {
+    let format_row = |cells: [&str; 3]| format!("{:<20}  {:<11}  {}", cells[0], cells[1], cells[2]);
+    let mut lines =
+        Vec::from_iter((!is_json).then(|| format_row(["ACCOUNT", "STATE BYTES", "BALANCES"])));
+    loop {
+        let page = client.list_accounts(region, &query).await?;
+        for summary in &page.accounts {
+            let balances =
+                (summary.balances.iter()).map(|(quantity, amount)| format!("{quantity} {amount}"));
+            lines.push(match is_json {
+                true => serde_json::to_string(summary)?,
+                false => format_row([
+                    &summary.account.to_string(),
+                    &summary.state_bytes.to_string(),
+                    &format_list(balances),
+                ]),
+            });
+        }
+        let is_output_open = lines.is_empty() || try_print_line(lines.join("\n"))?;
+        lines.clear();
+        query.after = page.next_after;
+        query.limit = (query.limit).map(|limit| limit.saturating_sub(page.accounts.len() as u32));
+        if !is_output_open || query.after.is_none() || query.limit == Some(0) {
+            return Ok(());
         }
     }
 }

@@ -274,6 +274,9 @@ static void test_commands(const ZfNode* node) {
   CHECK(arrival.region == 1 && arrival.account == kAccount && arrival.from_region == 0);
 
   ZfCommandResult result;
+  bool is_loaded = false;
+  CHECK_OK(zf_tick_request_account_state(tick, kAccount, &is_loaded));
+  CHECK(is_loaded);
   ZfStateView item;
   reply = execute_command(node, &command);
   CHECK_OK(zf_reply_get_command_result(reply, 0, &result));

@@ -87,6 +87,7 @@ fn list_overview_endpoints() -> Endpoints {
 fn list_read_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(status::list_regions))
+        .routes(routes!(reads::list_accounts))
         .routes(routes!(reads::get_account))
         .routes(routes!(reads::locate_account))
         .routes(routes!(reads::read_cells))

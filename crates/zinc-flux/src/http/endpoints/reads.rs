@@ -8,8 +8,11 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::binary::READ_PROTOCOL;
-use zinc_flux_api::{Account, AccountKey, Amount, CellQuery, CellRange, StateEntry};
-use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_api::{
+    Account, AccountKey, AccountPage, AccountQuery, AccountSummary, Amount, CellQuery, CellRange,
+    StateEntry,
+};
+use zinc_flux_cluster::{Read, ReadResult, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::{AccountId, RegionId};
 
 use super::{ApiError, JsonResult, Registry, Session, expect_response};
@@ -17,6 +20,7 @@ use crate::http::accounts::{
     create_absent_entry_error, encode_account, encode_entry, read_account, read_account_entry,
 };
 use crate::http::connections::Connection;
+use crate::http::operations::encode_amounts;
 
 /// Reads an account. Status 404 means that the region does not hold it; if it exists, `to_region`
 /// names its region or the destination of its parcel.
@@ -31,6 +35,44 @@ pub async fn get_account(
     Ok(Json(
         encode_account(&mut session, region, None, &account).await?,
     ))
+}
+
+/// Lists the accounts that the region holds, in ascending order of ID.
+///
+/// Each page is linearizable, and may have fewer accounts than `limit`. An account that arrives or
+/// leaves between two pages may be missing.
+#[utoipa::path(get, path = "/v1/regions/{region}/accounts", params(("region" = u32, Path), AccountQuery),
+    responses((status = OK, body = AccountPage)))]
+pub async fn list_accounts(
+    Extension(mut session): Extension<Session>,
+    Path(region): Path<u32>,
+    Query(query): Query<AccountQuery>,
+) -> JsonResult<AccountPage> {
+    if query.limit == Some(0) {
+        return Err(ApiError::from_invalid("limit is 0; expected at least 1"));
+    }
+    let read = Read::AccountPage {
+        after: query.after.map(|account| AccountId(account.0)),
+        max_count: query.limit.unwrap_or(u32::MAX),
+    };
+    let response = (session.call_region(region, RegionRequest::ReadBatch(vec![read]))).await?;
+    expect_response!(RegionResponse::Reads(mut results) = response);
+    expect_response!(Some(ReadResult::AccountPage(summaries, has_more)) = results.pop());
+    let encode_summaries = |registry: Registry<'_>| {
+        let summaries = summaries.iter().map(|summary| {
+            Ok(AccountSummary {
+                account: summary.account.0.into(),
+                balances: encode_amounts(registry, &summary.balances)?.0,
+                state_bytes: summary.state_bytes as u64,
+            })
+        });
+        summaries.collect::<Result<Vec<_>, ApiError>>()
+    };
+    let accounts = session.translate_quantities(encode_summaries).await?;
+    Ok(Json(AccountPage {
+        next_after: (accounts.last().filter(|_| has_more)).map(|summary| summary.account),
+        accounts,
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,7 +1,7 @@
 //! Reads, streams, audits and metrics.
 
 use zinc_flux::{Command, Location, QuantityId, RegionRequest, Request};
-use zinc_flux_client::api::{Amount, AuditVerdict, ChangeQuery, Quantity};
+use zinc_flux_client::api::{AccountQuery, Amount, AuditVerdict, ChangeQuery, Quantity};
 
 use super::*;
 use crate::support::{INITIAL_CELL_UNITS, REGION_COUNT};
@@ -33,6 +33,32 @@ async fn reads_cells_state_and_regions() {
 }
 
 #[tokio::test]
+async fn lists_accounts_in_pages() {
+    let cluster = HttpCluster::start(1);
+    let put = json!({"type": "put", "account": "0", "key": "name", "value": "cmFpbg=="});
+    let operations = json!([build_mine(u64::MAX, 1), build_mine(42, 5), put]);
+    cluster.post_new_command(operations).await;
+    let (_, page) = cluster.get_json("/v1/regions/0/accounts?limit=2").await;
+    let expected_accounts = json!([{"account": "0", "balances": {}, "state_bytes": 72},
+                                   {"account": "42", "balances": {"ore": "5"}, "state_bytes": 0}]);
+    assert_eq!(
+        page,
+        json!({"accounts": expected_accounts, "next_after": "42"})
+    );
+    for (after, limit, expected_ids) in [
+        (None, None, vec![0, 42, u64::MAX]),
+        (Some(42), Some(1), vec![u64::MAX]),
+        (Some(u64::MAX), Some(5000), vec![]),
+    ] {
+        let after = after.map(Into::into);
+        let query = AccountQuery { after, limit };
+        let page = cluster.client.list_accounts(0, &query).await.unwrap();
+        let ids = Vec::from_iter(page.accounts.iter().map(|summary| summary.account.0));
+        assert_eq!((ids, page.next_after), (expected_ids, None));
+    }
+}
+
+#[tokio::test]
 async fn samples_the_map() {
     let cluster = HttpCluster::start(1);
     let mut source = build_source("ore", 7);
@@ -54,6 +80,9 @@ async fn names_the_cause_of_each_invalid_read() {
         ("/v1/regions/6/cells", 404, "region 6"),
         ("/v1/regions/4294967295/cells", 404, "region 4294967295"),
         ("/v1/regions/north/cells", 400, "north"),
+        ("/v1/regions/6/accounts", 404, "region 6"),
+        ("/v1/regions/0/accounts?limit=0", 400, "limit is 0"),
+        ("/v1/regions/0/accounts?after=-1", 400, "after"),
         (
             "/v1/regions/0/cells?first_cell=15&cell_count=2",
             400,
