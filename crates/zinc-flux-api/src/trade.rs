@@ -37,10 +37,14 @@ impl<Name: Into<String>, const LENGTH: usize> From<[(Name, u64); LENGTH]> for Am
 #[serde(deny_unknown_fields)]
 pub struct OfferedEntry {
     /// The version that the offer lists for the entry. 0, the default, matches any.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_any_version")]
     pub version: u64,
     /// The entry's value.
     pub value: StateValue,
+}
+
+fn is_any_version(version: &u64) -> bool {
+    *version == 0
 }
 
 /// An entry of application state that changes its account.

@@ -105,13 +105,13 @@ pub unsafe extern "C" fn zf_reply_get_offer_amounts(
 ) -> ZfStatus {
     run_call(|| {
         let (_, Offer { give, take, .. }) = find_offer(reply, offer_index)?;
-        let source = if is_price {
-            &take.amounts
-        } else {
-            &give.amounts
-        };
         // SAFETY: the crate's pointer contract.
-        unsafe { copy_balances(source, amounts, quantity_count) }
+        unsafe {
+            match is_price {
+                true => copy_balances(&take.amounts, amounts, quantity_count),
+                false => copy_balances(&give.amounts, amounts, quantity_count),
+            }
+        }
     })
 }
 

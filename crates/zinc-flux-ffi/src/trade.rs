@@ -135,7 +135,8 @@ pub(crate) unsafe fn convert_acceptance(acceptance: &ZfAcceptance) -> CallResult
             "amounts",
             acceptance.amounts,
             acceptance.amount_count,
-        )?);
+        )?)
+        .into();
         for entry in borrow_array("entries", acceptance.entries, acceptance.entry_count)? {
             let value = borrow_array("value", entry.value, entry.value_length)?
                 .to_vec()

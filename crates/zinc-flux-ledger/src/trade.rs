@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::balances::Balances;
 use crate::ids::{AccountId, OfferId, QuantityId, RegionId};
 use crate::state_entry::ApplicationState;
 
@@ -32,7 +33,7 @@ impl AssetSelection {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assets {
     /// The units of each quantity.
-    pub amounts: BTreeMap<QuantityId, u64>,
+    pub amounts: Balances,
     /// The entries. They get new versions in the account that receives them.
     pub entries: ApplicationState,
 }
@@ -97,9 +98,12 @@ impl Offer {
 }
 
 /// An amount of 0 equals an absent one.
-fn are_amounts_equal(left: &BTreeMap<QuantityId, u64>, right: &BTreeMap<QuantityId, u64>) -> bool {
+fn are_amounts_equal<'a, Amounts>(left: &'a Amounts, right: &'a Amounts) -> bool
+where
+    &'a Amounts: IntoIterator<Item = (&'a QuantityId, &'a u64)>,
+{
     let [left, right] =
-        [left, right].map(|amounts| amounts.iter().filter(|(_, amount)| **amount > 0));
+        [left, right].map(|amounts| amounts.into_iter().filter(|(_, amount)| **amount > 0));
     left.eq(right)
 }
 

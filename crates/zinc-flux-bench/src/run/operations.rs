@@ -73,7 +73,7 @@ pub fn convert_operation(plan: &Plan, operation: &Operation) -> anyhow::Result<a
             ref terms,
         } => Ok(api::Operation::AcceptOffer {
             give: Some(convert_amounts(&AssetSelection {
-                amounts: terms.give.amounts.clone(),
+                amounts: terms.give.amounts.clone().into_iter().collect(),
                 ..Default::default()
             })),
             take: Some(convert_amounts(&terms.take)),

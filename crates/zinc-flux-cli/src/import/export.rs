@@ -240,7 +240,7 @@ impl RecordWriter<'_> {
             Integer(message.from_account.0),
             Integer(message.to_account.0),
         );
-        let amounts = self.count_amounts(message.assets.amounts);
+        let amounts = self.count_amounts(message.assets.amounts.into_iter().collect());
         let entries = Vec::from_iter(message.assets.entries.into_iter().map(|(key, entry)| {
             let (value, value_base64) = encode_value(&entry.value);
             EntryRecord {

@@ -99,7 +99,7 @@ impl WorldBuilder {
     fn add_assets(&mut self, amounts: Amounts, entries: Vec<EntryRecord>) -> Result<Assets> {
         check_entry_count(entries.len())?;
         let mut assets = Assets {
-            amounts: self.add_amounts(amounts)?,
+            amounts: self.add_amounts(amounts)?.into(),
             ..Assets::default()
         };
         for EntryRecord {

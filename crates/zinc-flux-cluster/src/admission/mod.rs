@@ -16,7 +16,8 @@ use zinc_flux_ledger::{AssetSelection, Command, CommandBatch, FlatOperation, Ope
 
 /// The cost of a request, besides that of its commands.
 pub(crate) const REQUEST_COST: usize = 1024;
-pub(crate) const DELIVERY_COST: usize = 1024;
+/// The cost of one unit of a delivery's weight.
+pub(crate) const PAYMENT_COST: usize = 256;
 const COMMAND_COST: usize = 512;
 const OPERATION_COST: usize = 256;
 const FLAT_COMMAND_COST: usize = 128;

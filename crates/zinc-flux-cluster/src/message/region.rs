@@ -19,7 +19,7 @@ use zinc_flux_ledger::{
 use super::read_batch::{Read, ReadResult};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
-use crate::admission::{DELIVERY_COST, REQUEST_COST, estimate_batch_cost};
+use crate::admission::{PAYMENT_COST, REQUEST_COST, estimate_batch_cost};
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -233,7 +233,7 @@ impl AnyRegionRequest {
     /// Returns the [cost](estimate_batch_cost) of the request with its commands or deliveries.
     pub(crate) fn estimate_cost(&self) -> usize {
         if let Self::Peer(RegionPeerRequest::Deliver(batch)) = self {
-            return REQUEST_COST + batch.count_deliveries() * DELIVERY_COST;
+            return REQUEST_COST + batch.estimate_weight() * PAYMENT_COST;
         }
         REQUEST_COST + estimate_batch_cost(self.get_commands())
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::RegionLeader;
 use crate::limits::MAX_CLAIM_COUNT;
 use crate::record::Event;
+use crate::state::RegistryFacts;
 
 use crate::{
     AccountId, AccountPointer, ClaimStatus, Command, CommandError, Location, Operation, Refusal,
@@ -183,7 +184,22 @@ impl RegionLeader {
     /// A claim for the host is not revoked before the end of the next tick, which can thus use it.
     /// While more than [`MAX_CLAIM_COUNT`] claims are unused, any of them may be dropped.
     pub fn add_claim(&mut self, account: AccountId, is_for_host: bool) {
-        let claims = &mut self.registry_facts.claims;
+        let RegistryFacts {
+            claims,
+            claim_cursor,
+            ..
+        } = &mut self.registry_facts;
+        // Each call examines two claims, so that the used ones never outnumber the others for long.
+        for _ in 0..2 {
+            let examined = claims
+                .range(AccountId(*claim_cursor)..)
+                .next()
+                .map(|(&id, _)| id);
+            *claim_cursor = examined.map_or(0, |id| id.0.wrapping_add(1));
+            if let Some(id) = examined.filter(|&id| self.logged.accounts.holds_account(id)) {
+                claims.remove(&id);
+            }
+        }
         if claims.len() >= 2 * MAX_CLAIM_COUNT {
             claims.retain(|account, _| !self.logged.accounts.holds_account(*account));
             while claims.len() > MAX_CLAIM_COUNT {

@@ -62,15 +62,21 @@ impl RegionLeader {
         } else {
             0
         };
-        let groups = batch.deliveries.chunk_by(|_, next| next.is_continuation);
-        for group in groups.filter(|_| is_in_order) {
-            let last_position = batch.get_last_position(group);
-            if !self.logged.deliveries.has_applied(stream, last_position)
-                && !self.receive_group(batch, group)
-            {
-                break;
+        let mut deliveries = &batch.deliveries[..if is_in_order {
+            batch.deliveries.len()
+        } else {
+            0
+        }];
+        while let Some(mut group) = deliveries.chunk_by(|_, next| next.is_continuation).next() {
+            if !(self.logged.deliveries).has_applied(stream, batch.get_last_position(group)) {
+                match self.receive_payments(batch, deliveries) {
+                    0 if self.receive_group(batch, group) => {}
+                    0 => break,
+                    count => group = &deliveries[..count],
+                }
             }
-            sequence = last_position.id.sequence;
+            sequence = batch.get_last_position(group).id.sequence;
+            deliveries = &deliveries[group.len()..];
         }
         DeliveryReceipt {
             marker: self.logged.marker,
@@ -87,6 +93,19 @@ impl RegionLeader {
             to_region,
         };
         MAX_DELIVERY_COUNT.saturating_sub(self.logged.deliveries.count_pending(stream))
+    }
+
+    /// Applies the leading `deliveries` that form a run of payments, and returns their number.
+    fn receive_payments(&mut self, batch: &DeliveryBatch, deliveries: &[Delivery]) -> usize {
+        self.command_buffers.clear();
+        let (unix_time_ms, effects) = (self.get_unix_time_ms(), &mut self.command_buffers.effects);
+        let payment_count =
+            (self.logged).execute_payments(batch, deliveries, unix_time_ms, effects);
+        if payment_count > 0 {
+            write_effects(effects, &mut self.record);
+            self.record.forbid_deferral();
+        }
+        payment_count
     }
 
     fn receive_group(&mut self, batch: &DeliveryBatch, group: &[Delivery]) -> bool {

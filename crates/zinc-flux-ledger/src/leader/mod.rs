@@ -152,7 +152,7 @@ impl RegionLeader {
                 .map(|&(account, _)| account))
             .collect(),
             requested_states: Vec::new(),
-            history_id: state.deliveries.history_id,
+            history_id: state.deliveries.get_history_id(),
             command_buffers: Default::default(),
             clock: None,
         }

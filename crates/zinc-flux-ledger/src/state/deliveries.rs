@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Undo;
-use super::message::Message;
+use super::message::{Message, MessageKind};
 use super::receipts::{DeliveryPosition, HistoryId, HistoryReceipts, UNNAMED_HISTORY_ID};
 use super::sizes::measure_parcel;
 use crate::audit::{DeliveryCut, add_totals};
@@ -21,8 +22,11 @@ use crate::{Account, AccountId, QuantityId, RegionId};
 
 /// A batch ends with the first command after this size.
 const FULL_BATCH_BYTES: usize = 1 << 20;
-/// Or once it has this many deliveries, because the receiver applies it in one step.
-const FULL_BATCH_DELIVERY_COUNT: usize = 128;
+/// Or once it has this weight, because the receiver applies it in one step.
+const FULL_BATCH_WEIGHT: usize = 512;
+const MAX_DELIVERY_WEIGHT: usize = 4;
+
+type Units = SmallVec<[(QuantityId, u64); 4]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
@@ -38,11 +42,30 @@ impl Payload {
         }
     }
 
-    pub fn list_units(&self) -> Vec<(QuantityId, u64)> {
+    pub fn list_units(&self) -> Units {
         match self {
             Self::Account(_, account) => account.list_units().collect(),
             Self::Message(message) => message.assets.list_units().collect(),
         }
+    }
+
+    /// Returns the message, if it is a transfer without entries.
+    pub fn as_payment(&self) -> Option<&Message> {
+        match self {
+            Self::Message(
+                message @ Message {
+                    kind: MessageKind::Transfer,
+                    assets,
+                    ..
+                },
+            ) => assets.entries.is_empty().then_some(message),
+            _ => None,
+        }
+    }
+
+    /// Returns the receiver's work, in payments.
+    pub fn estimate_weight(&self) -> usize {
+        self.as_payment().map_or(MAX_DELIVERY_WEIGHT, |_| 1)
     }
 }
 
@@ -116,19 +139,50 @@ pub(crate) struct Deliveries {
     /// Every delivery of an earlier epoch, from any region, has been applied.
     settled_epoch: u64,
     /// After a lossy recovery, the region's epoch may be one that others consider settled.
-    pub is_epoch_stale: bool,
+    is_epoch_stale: bool,
     sent_totals: Vec<u128>,
     received_totals: Vec<u128>,
     /// The region's epoch at its latest reconciliation of format 2 or 3. It is only stored.
-    pub reconciled_epoch: u64,
+    reconciled_epoch: u64,
     /// The history of the latest delivery that the region has created.
     #[serde(skip)]
-    pub history_id: HistoryId,
+    history_id: HistoryId,
     #[serde(skip)]
-    pub history_receipts: HistoryReceipts,
+    history_receipts: HistoryReceipts,
+    /// The sum over `outbox`.
+    #[serde(skip)]
+    outbox_bytes: usize,
 }
 
 impl Deliveries {
+    pub fn get_history_id(&self) -> HistoryId {
+        self.history_id
+    }
+
+    /// Assigns later deliveries to the history `id`.
+    pub(super) fn begin_history(&mut self, id: HistoryId) -> Undo {
+        let previous_id = std::mem::replace(&mut self.history_id, id);
+        Undo::from_closure(move |state| state.deliveries.history_id = previous_id)
+    }
+
+    pub fn get_history_receipts(&self) -> &HistoryReceipts {
+        &self.history_receipts
+    }
+
+    /// Takes over the receipts of a removed region's named histories.
+    pub fn inherit_history_receipts(&mut self, receipts: HistoryReceipts) {
+        self.history_receipts.inherit_receipts(receipts);
+    }
+
+    /// Makes new deliveries never expire, until the next settlement.
+    pub fn invalidate_epoch(&mut self) {
+        self.is_epoch_stale = true;
+    }
+
+    pub fn record_reconciliation(&mut self, epoch: u64) {
+        self.reconciled_epoch = epoch;
+    }
+
     /// Returns `None` if the region has neither sent nor received a delivery of a named history.
     pub(super) fn extract_histories(&self) -> Option<DeliveryHistories> {
         (self.history_id != UNNAMED_HISTORY_ID || !self.history_receipts.is_default()).then(|| {
@@ -210,7 +264,7 @@ impl Deliveries {
     }
 
     pub fn measure_outbox(&self) -> usize {
-        self.outbox.values().map(|queue| queue.byte_count).sum()
+        self.outbox_bytes
     }
 
     /// Returns the number of unacknowledged deliveries of `stream`.
@@ -229,6 +283,7 @@ impl Deliveries {
             .sum();
             !queue.deliveries.is_empty()
         });
+        self.outbox_bytes = self.outbox.values().map(|queue| queue.byte_count).sum();
     }
 
     pub fn has_capacity(&self, stream: StreamId, byte_count: usize) -> bool {
@@ -253,15 +308,25 @@ impl Deliveries {
             Sign::Credit,
             delivery.payload.list_units(),
         );
-        let queue = self.outbox.entry(stream).or_default();
-        queue.byte_count += delivery.payload.measure_bytes();
+        // Most queues of a large world hold one delivery.
+        let queue = self.outbox.entry(stream).or_insert_with(|| DeliveryQueue {
+            deliveries: VecDeque::with_capacity(1),
+            byte_count: 0,
+        });
+        let byte_count = delivery.payload.measure_bytes();
+        queue.byte_count += byte_count;
+        self.outbox_bytes += byte_count;
         queue.deliveries.push_back(delivery);
     }
 
     /// Reverts the latest [`push_delivery`](Self::push_delivery).
     pub fn pop_delivery(&mut self, stream: StreamId) {
-        let delivery = (self.remove_delivery(stream, VecDeque::pop_back))
-            .expect("an uncommitted delivery is never released");
+        let delivery = (self
+            .outbox
+            .get_mut(&stream)
+            .and_then(|queue| queue.deliveries.pop_back()))
+        .expect("an uncommitted delivery is never released");
+        self.subtract_bytes(stream, delivery.payload.measure_bytes());
         add_to_totals(
             &mut self.sent_totals,
             Sign::Debit,
@@ -272,10 +337,17 @@ impl Deliveries {
 
     /// Drops the deliveries up to `sequence`, which the receiver has applied.
     pub fn release_deliveries(&mut self, stream: StreamId, sequence: u64) {
-        let pop_applied = |deliveries: &mut VecDeque<Delivery>| {
-            deliveries.pop_front_if(|delivery| delivery.id.sequence <= sequence)
-        };
-        while self.remove_delivery(stream, pop_applied).is_some() {}
+        if let Some(DeliveryQueue { deliveries, .. }) = self.outbox.get_mut(&stream) {
+            let count = deliveries
+                .iter()
+                .take_while(|delivery| delivery.id.sequence <= sequence)
+                .count();
+            let sizes = deliveries
+                .drain(..count)
+                .map(|delivery| delivery.payload.measure_bytes());
+            let byte_count = sizes.sum();
+            self.subtract_bytes(stream, byte_count);
+        }
     }
 
     /// Drops the deliveries of `stream` that have one of `sequences`. They still count as sent.
@@ -286,18 +358,17 @@ impl Deliveries {
         }
     }
 
-    fn remove_delivery(
-        &mut self,
-        stream: StreamId,
-        remove: impl FnOnce(&mut VecDeque<Delivery>) -> Option<Delivery>,
-    ) -> Option<Delivery> {
-        let queue = self.outbox.get_mut(&stream)?;
-        let delivery = remove(&mut queue.deliveries)?;
-        queue.byte_count -= delivery.payload.measure_bytes();
+    /// Accounts for deliveries of `byte_count` bytes that have left the queue of `stream`.
+    fn subtract_bytes(&mut self, stream: StreamId, byte_count: usize) {
+        let queue = self
+            .outbox
+            .get_mut(&stream)
+            .expect("the queue had the deliveries");
+        queue.byte_count -= byte_count;
+        self.outbox_bytes -= byte_count;
         if queue.deliveries.is_empty() {
             self.outbox.remove(&stream);
         }
-        Some(delivery)
     }
 
     /// Returns the next deliveries of one history of `stream` above `after_sequence`, after the
@@ -315,16 +386,19 @@ impl Deliveries {
                 queue[index].get_position()
             });
         let history_id = queue.get(start)?.history_id;
-        let (mut byte_count, mut delivery_count) = (0, 0);
+        let (mut byte_count, mut weight) = (0, 0);
         let deliveries = queue.range(start..).take_while(|delivery| {
-            let is_full =
-                byte_count >= FULL_BATCH_BYTES || delivery_count >= FULL_BATCH_DELIVERY_COUNT;
+            let is_full = byte_count >= FULL_BATCH_BYTES || weight >= FULL_BATCH_WEIGHT;
             let is_included = !is_full || delivery.is_continuation;
-            delivery_count += 1;
+            weight += delivery.payload.estimate_weight();
             byte_count += delivery.payload.measure_bytes();
             is_included && delivery.history_id == history_id
         });
-        Some((previous_position, deliveries.cloned().collect()))
+        let end = start + deliveries.count();
+        Some((
+            previous_position,
+            queue.range(start..end).cloned().collect(),
+        ))
     }
 
     pub fn has_applied(&self, stream: StreamId, position: DeliveryPosition) -> bool {
@@ -344,7 +418,7 @@ impl Deliveries {
         &mut self,
         stream: StreamId,
         position: DeliveryPosition,
-        units: Vec<(QuantityId, u64)>,
+        units: Units,
     ) -> Undo {
         self.count_received_units(Sign::Credit, &units);
         if position.history_id != UNNAMED_HISTORY_ID {
@@ -365,7 +439,7 @@ impl Deliveries {
         })
     }
 
-    fn count_received_units(&mut self, sign: Sign, units: &[(QuantityId, u64)]) {
+    pub(super) fn count_received_units(&mut self, sign: Sign, units: &[(QuantityId, u64)]) {
         add_to_totals(&mut self.received_totals, sign, units.iter().copied());
         trim_totals(&mut self.received_totals);
     }
@@ -395,6 +469,7 @@ impl Deliveries {
             reconciled_epoch,
             history_receipts,
             history_id: _,
+            outbox_bytes: _,
             sent_totals: _,
             received_totals: _,
         } = self;

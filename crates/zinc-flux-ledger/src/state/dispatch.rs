@@ -2,6 +2,9 @@
 //!
 //! Invariant: a batch is built only from committed state, and carries its sender's marker, like a frame.
 
+mod payments;
+
+pub(super) use self::payments::PaymentRun;
 use serde::{Deserialize, Serialize};
 
 use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
@@ -48,9 +51,13 @@ impl DeliveryBatch {
         (self.deliveries.last()).map_or(0, |delivery| delivery.id.sequence)
     }
 
-    /// Returns the number of deliveries.
-    pub fn count_deliveries(&self) -> usize {
-        self.deliveries.len()
+    /// Returns the receiver's work, in units of one transfer without entries.
+    pub fn estimate_weight(&self) -> usize {
+        (self
+            .deliveries
+            .iter()
+            .map(|delivery| delivery.payload.estimate_weight()))
+        .sum()
     }
 
     /// Returns the bytes that the deliveries count against the sender's limits.
@@ -83,7 +90,7 @@ impl RegionState {
 
     /// Returns what an heir needs to recognize the deliveries that this region has applied.
     pub fn get_history_receipts(&self) -> &HistoryReceipts {
-        &self.deliveries.history_receipts
+        self.deliveries.get_history_receipts()
     }
 
     /// Returns the number of senders with a receipt that no audit has settled.
@@ -153,15 +160,15 @@ impl RegionState {
             stream,
             Delivery {
                 id,
-                history_id: self.deliveries.history_id,
+                history_id: self.deliveries.get_history_id(),
                 is_continuation,
                 payload,
             },
         );
-        Ok(Undo::from_closure(move |state| {
-            state.deliveries.pop_delivery(stream);
-            state.accounts.state_version = state_version;
-        }))
+        Ok(Undo::Delivery {
+            to_region,
+            state_version,
+        })
     }
 
     pub(super) fn send_account(

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::deliveries::{Delivery, Payload, StreamId};
+use super::dispatch::PaymentRun;
 use super::held_messages::MessageKey;
 use super::message::Message;
 use super::offers::OfferKey;
@@ -113,6 +114,7 @@ pub(crate) enum Effect {
         state_version: u64,
         delivery: Box<Delivery>,
     },
+    ReceivePayments(PaymentRun),
     /// Like `PutEntry`. With the account's resulting `state_bytes`, no replica reads its entries.
     PutAccountEntry {
         account: AccountId,
@@ -276,10 +278,11 @@ impl RegionState {
                 delivery.history_id = history_id;
                 self.receive_delivery(stream, *delivery, state_version)?
             }
-            Effect::SetHistoryId(id) => {
-                let previous_id = std::mem::replace(&mut self.deliveries.history_id, id);
-                Undo::from_closure(move |state| state.deliveries.history_id = previous_id)
+            Effect::ReceivePayments(run) => {
+                self.apply_payments(&run)?;
+                Undo::from_closure(|_| unreachable!("a leader calls execute_payments instead"))
             }
+            Effect::SetHistoryId(id) => self.deliveries.begin_history(id),
             Effect::HoldMessage(message) => {
                 self.check_quantities(message.assets.list_units())?;
                 imbalance.add_assets(Sign::Credit, &message.assets);

@@ -11,9 +11,12 @@ use crate::command_batch::{Item, ItemReader, measure_varint, write_varint};
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
 use crate::record::FlatRunHeader;
 use crate::{
-    Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER, Notice, Operation,
-    SkippedRange,
+    AccountId, Balances, Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER,
+    Notice, NoticeKind, Operation, SkippedRange,
 };
+
+/// The index of [`Operation::Notice`].
+const NOTICE_TAG: u8 = 13;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Feed {
@@ -139,6 +142,40 @@ impl Feed {
         self.push(sequence, false, &bytes);
     }
 
+    /// Like [`push_notice`](Self::push_notice) for the arrival of `amounts`, without an allocation.
+    pub fn push_payment_notice(
+        &mut self,
+        header @ (sequence, unix_time_ms, _tick): (u64, u64, u64),
+        (account, counterparty): (AccountId, AccountId),
+        amounts: &Balances,
+        buffer: &mut Vec<u8>,
+    ) {
+        // These are the fields of a `Notice`, and then of an applied outcome without outputs.
+        let notice = (
+            NoticeKind::TransferArrived,
+            account,
+            Some(counterparty),
+            None::<()>,
+            amounts,
+            0_u8,
+        );
+        let (key, operation_count) = (CommandKey::new(unix_time_ms, sequence.into()), 1_u8);
+        buffer.clear();
+        write_value(
+            &(
+                header,
+                key,
+                NOTICE_CALLER,
+                operation_count,
+                NOTICE_TAG,
+                notice,
+                [0_u8; 2],
+            ),
+            buffer,
+        );
+        self.push(sequence, false, buffer);
+    }
+
     /// Adds `offset` to each sequence number above `after_sequence`.
     pub fn shift_sequences(&mut self, after_sequence: u64, offset: u64) {
         for queue in [&mut self.archive, &mut self.recent] {
@@ -215,5 +252,27 @@ impl Feed {
     /// Returns the size that counts against the limits, which exceeds that of the encoding.
     pub fn measure_bytes(&self) -> usize {
         self.archive.measure_bytes() + self.recent.measure_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::QuantityId;
+
+    #[test]
+    fn payment_notice_has_the_encoding_of_a_notice() {
+        let amounts = [(QuantityId(1), u64::MAX), (QuantityId(300), 5)];
+        let (account, counterparty) = (AccountId(1 << 40), AccountId(7));
+        let notice = Notice {
+            counterparty: Some(counterparty),
+            amounts: amounts.into(),
+            ..Notice::new(NoticeKind::TransferArrived, account)
+        };
+        let [mut feed, mut expected] = [Feed::default(), Feed::default()];
+        let (accounts, buffer) = ((account, counterparty), &mut Vec::new());
+        feed.push_payment_notice((200, 1 << 41, 9), accounts, &amounts.into(), buffer);
+        expected.push_notice(200, 1 << 41, 9, notice.into());
+        assert_eq!(postcard::to_stdvec(&feed), postcard::to_stdvec(&expected));
     }
 }

@@ -114,7 +114,7 @@ impl RegionState {
         let clock_id = context.get_unix_time_us().unwrap_or(0) * HISTORY_IDS_PER_MICROSECOND;
         let min_id = (HistoryId::from(generation) << u64::BITS) + HistoryId::from(clock_id);
         let increment = 1 + context.random_bits % MAX_HISTORY_ID_INCREMENT;
-        (self.deliveries.history_id.max(min_id)).saturating_add(increment.into())
+        (self.deliveries.get_history_id().max(min_id)).saturating_add(increment.into())
     }
 
     /// Makes the next leader renumber the commands and state entries of the records after this state.
@@ -209,7 +209,9 @@ impl RegionState {
 
     pub(super) fn skip_numbers(&mut self, skip: NumberSkip) {
         let history = &mut self.history;
-        self.deliveries.is_epoch_stale |= skip.recovery_count > history.recovery_count;
+        if skip.recovery_count > history.recovery_count {
+            self.deliveries.invalidate_epoch();
+        }
         (history.is_restored, history.recovery_count) = (false, skip.recovery_count);
         self.accounts.state_version = self.accounts.state_version.max(skip.state_version);
         if skip.last_sequence <= self.command_count {

@@ -184,7 +184,11 @@ mod tests {
         };
         let mut deliveries = Deliveries::default();
         for index in 0..stream_count {
-            _ = deliveries.write_receipt(build_stream(index), build_position(index), Vec::new());
+            _ = deliveries.write_receipt(
+                build_stream(index),
+                build_position(index),
+                Default::default(),
+            );
         }
         assert!(deliveries.needs_settlement(stream_count as u64));
         deliveries.settle_epoch(stream_count as u64);

@@ -153,6 +153,9 @@ impl RegionState {
                         });
                     }
                 }
+                Effect::ReceivePayments(run) => {
+                    summary.notices.extend(run.list_notices(self.command_count))
+                }
                 Effect::Notice(_, notice) if notice.kind != NoticeKind::AccountArrived => {
                     (summary.notices).push((
                         notice.account,

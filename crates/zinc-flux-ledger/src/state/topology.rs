@@ -348,7 +348,7 @@ impl RegionState {
             TopologyEvent::ReturnParcel(peer) => self.return_parcel(peer)?,
             TopologyEvent::InheritFeeds(feeds) => self.inherit_feeds(feeds),
             TopologyEvent::InheritReceipts(receipts) => {
-                self.deliveries.history_receipts.inherit_receipts(receipts)
+                self.deliveries.inherit_history_receipts(receipts)
             }
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,

@@ -11,7 +11,7 @@ use crate::codec::{Reader, for_each_section_vector};
 use crate::fields::FieldStore;
 use crate::record::Entry;
 use crate::sign::Sign;
-use crate::{Account, AccountId, AccountPointer, QuantityId, StateEntry};
+use crate::{Account, AccountId, AccountPointer, QuantityId, RegionId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -42,6 +42,10 @@ pub(crate) enum Undo {
         account: Option<AccountId>,
         key: String,
         entry: Option<StateEntry>,
+        state_version: u64,
+    },
+    Delivery {
+        to_region: RegionId,
         state_version: u64,
     },
     /// A rare write, whose reversal is written beside it.
@@ -119,6 +123,13 @@ impl RegionState {
             } => {
                 (self.accounts.write_entry(account, key, entry))
                     .expect("later writes are reverted");
+                self.accounts.state_version = state_version;
+            }
+            Undo::Delivery {
+                to_region,
+                state_version,
+            } => {
+                self.deliveries.pop_delivery(self.get_stream_to(to_region));
                 self.accounts.state_version = state_version;
             }
             Undo::Closure(revert) => revert(self),

@@ -100,7 +100,7 @@ fn an_acceptance_is_refused_if_any_term_differs() {
     assert_eq!(market.execute_operations(&[build_offer(OFFER)]), None);
     let mut terms = market.get_offers(BUYER).get_received()[&(PLAYER, OFFER)].to_accepted_terms();
     let changes: [fn(&mut AcceptedTerms); 11] = [
-        |terms| terms.give.amounts.clear(),
+        |terms| terms.give.amounts = Balances::default(),
         |terms| _ = terms.give.amounts.insert(ORE, 2),
         |terms| terms.give.entries.clear(),
         |terms| get_sword(terms).value = b"gold".as_slice().into(),

@@ -261,7 +261,7 @@ impl Market<'_> {
         };
         let accepted_terms = AcceptedTerms {
             give: Assets {
-                amounts: give.amounts.clone(),
+                amounts: give.amounts.clone().into(),
                 entries: (give.entries.keys().map(|key| (key.clone(), item.clone()))).collect(),
             },
             take: take.clone(),

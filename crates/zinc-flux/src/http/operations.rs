@@ -137,7 +137,7 @@ pub(super) fn decode_operation(
             offer: OfferId(offer.0),
             terms: Box::new(AcceptedTerms {
                 give: Assets {
-                    amounts: decode_assets(registry, give, &[])?.amounts,
+                    amounts: decode_assets(registry, give, &[])?.amounts.into(),
                     entries: give_entries.iter().map(decode_offered_entry).collect(),
                 },
                 take: decode_assets(registry, take, take_entries)?,

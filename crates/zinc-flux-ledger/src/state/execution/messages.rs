@@ -4,9 +4,7 @@
 //! sender, and what cannot go back stays held.
 
 use super::Execution;
-use crate::limits::{
-    MAX_ACCOUNT_OFFER_BYTES, MAX_BALANCE_COUNT, MAX_HELD_MESSAGE_BYTES, MAX_OFFER_COUNT,
-};
+use crate::limits::{MAX_ACCOUNT_OFFER_BYTES, MAX_HELD_MESSAGE_BYTES, MAX_OFFER_COUNT};
 use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
@@ -146,20 +144,8 @@ impl Execution<'_> {
     }
 
     pub(super) fn check_credit(&self, account: AccountId, assets: &Assets) -> Result<(), Refusal> {
+        self.state.check_units_credit(account, &assets.amounts)?;
         let contents = self.state.accounts.require_account(account)?;
-        let mut balance_count = self.state.accounts.get_balance_count();
-        for (quantity, amount) in assets.list_units() {
-            let balance = contents.get_balance(quantity);
-            Sign::Credit.apply_checked(Location::Account(account), quantity, balance, amount)?;
-            if balance == 0 {
-                balance_count += 1;
-                check_limit(
-                    "the region's balance count",
-                    balance_count,
-                    MAX_BALANCE_COUNT,
-                )?;
-            }
-        }
         if let Some(key) = (assets.entries.keys()).find(|&key| contents.state.contains_key(key)) {
             return Err(Refusal::EntryExists {
                 account,
@@ -243,7 +229,7 @@ impl Execution<'_> {
                     });
             }
         };
-        notice.amounts.clone_from(&assets.amounts);
+        notice.amounts.extend(assets.list_units());
         notice.entries.extend(assets.entries.keys().cloned());
         self.credit_assets(account, assets)?;
         self.emit_notice(notice)

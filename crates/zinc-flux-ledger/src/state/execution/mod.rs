@@ -30,6 +30,8 @@ use crate::{
 pub(crate) struct RegistryFacts {
     /// The IDs that it may create, each with the tick until whose end it is reserved, if it is.
     pub claims: BTreeMap<AccountId, Option<u64>>,
+    /// The ID from which the search for used claims continues.
+    pub claim_cursor: u64,
     /// The least state version with which it may create them.
     pub min_creation_version: u64,
     /// By missing account, its region, or `None` if it does not exist.
@@ -290,7 +292,7 @@ impl<'a> Execution<'a> {
     /// Logs the leader's history ID before its first delivery.
     fn begin_history(&mut self) -> Result<(), Refusal> {
         match self.leader.as_ref().map(|leader| leader.history_id) {
-            Some(id) if id != self.state.deliveries.history_id => {
+            Some(id) if id != self.state.deliveries.get_history_id() => {
                 self.emit_effect(Effect::SetHistoryId(id))
             }
             _ => Ok(()),

@@ -26,7 +26,11 @@ impl Execution<'_> {
     ) -> Result<Assets, Refusal> {
         self.state.accounts.require_account(account)?;
         let mut assets = Assets {
-            amounts: selection.amounts.clone(),
+            amounts: (selection
+                .amounts
+                .iter()
+                .map(|(&quantity, &amount)| (quantity, amount)))
+            .collect(),
             ..Assets::default()
         };
         for (quantity, amount) in assets.list_units() {

@@ -37,7 +37,7 @@ impl RegionState {
         self.reasons
             .add_total(RECONCILIATION_REASON, quantity, sign, total);
         self.deliveries.count_discrepancy(quantity, sign, total);
-        self.deliveries.reconciled_epoch = self.marker.epoch;
+        self.deliveries.record_reconciliation(self.marker.epoch);
         Ok(())
     }
 
@@ -61,7 +61,7 @@ impl RegionState {
         );
         self.reasons
             .add_total(LOST_REGION_REASON, quantity, sign, units);
-        self.deliveries.reconciled_epoch = self.marker.epoch;
+        self.deliveries.record_reconciliation(self.marker.epoch);
         Ok(())
     }
 }
