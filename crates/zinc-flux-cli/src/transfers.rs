@@ -6,8 +6,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use zinc_flux_blob::Snapshot;
 use zinc_flux_client::{Client, ClientError};
 
@@ -18,8 +20,9 @@ use crate::failure::{Failure, is_transient};
 const MAX_UPLOAD_BYTES: usize = 24 << 20;
 
 /// The part of a snapshot with blobs that one request transfers.
-pub const PART_BYTES: usize = 4 << 20;
+const PART_BYTES: usize = 4 << 20;
 const CONCURRENT_PART_COUNT: usize = 2;
+const MAX_UPLOAD_ATTEMPT_COUNT: usize = 5;
 
 pub struct TransferGroup(Semaphore);
 
@@ -43,6 +46,56 @@ impl TransferGroup {
             Err(error) if is_transient(&error) => run_attempt(MAX_UPLOAD_BYTES).await,
             result => result,
         }
+    }
+
+    /// Creates `region` from `snapshot`, unless it exists. Returns the size of the blobs that were uploaded.
+    pub async fn upload_snapshot(
+        &self,
+        client: &Client,
+        region: u32,
+        snapshot: &Snapshot,
+    ) -> Result<usize> {
+        if snapshot.blobs.is_empty() {
+            let upload = async || client.create_region(region, snapshot.data.clone()).await;
+            self.run_transfer(snapshot.data.len(), upload).await?;
+            return Ok(0);
+        }
+        let manifest = Bytes::from(snapshot.to_manifest().encode());
+        let upload_part = async |part: Snapshot| {
+            let packed = spawn_blocking(move || part.pack()).await??;
+            let upload = async || client.upload_region_blobs(region, packed.clone()).await;
+            anyhow::Ok(self.run_transfer(packed.len(), upload).await?)
+        };
+        let mut uploaded_bytes = 0;
+        // A node that restarts may give up the blobs.
+        for _ in 0..MAX_UPLOAD_ATTEMPT_COUNT {
+            let upload =
+                async || (client.create_region_from_manifest(region, manifest.clone())).await;
+            let missing_indexes = self.run_transfer(manifest.len(), upload).await?;
+            if missing_indexes.is_empty() {
+                return Ok(uploaded_bytes);
+            }
+            let (mut parts, mut part_bytes) = (Vec::<Snapshot>::new(), PART_BYTES);
+            for index in missing_indexes {
+                let blob = (snapshot.blobs.get(index as usize))
+                    .with_context(|| format!("the node asks for the unknown blob {index}"))?;
+                if part_bytes >= PART_BYTES {
+                    parts.push(Snapshot::default());
+                    part_bytes = 0;
+                }
+                part_bytes += blob.len();
+                uploaded_bytes += blob.len();
+                parts
+                    .last_mut()
+                    .expect("a part is open")
+                    .blobs
+                    .push(blob.clone());
+            }
+            (stream::iter(parts).map(Ok))
+                .try_for_each_concurrent(CONCURRENT_PART_COUNT, upload_part)
+                .await?;
+        }
+        Err(Failure::Incomplete(format!("the first node of region {region} keeps losing its blobs; run the command again to continue")).into())
     }
 
     /// Downloads the snapshot of `region` at `epoch`. Its blobs are in a temporary file in `directory`.

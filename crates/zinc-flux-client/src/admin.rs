@@ -59,13 +59,7 @@ impl Client {
 
     /// Creates `region` from an encoded `snapshot`, unless it exists.
     pub async fn create_region(&self, region: u32, snapshot: Bytes) -> Result<(), ClientError> {
-        let request = ApiRequest::new(Method::PUT, format!("/v1/world/creation/regions/{region}"))
-            .with_region(region)
-            .with_body("application/octet-stream", snapshot);
-        self.transport
-            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
-            .await
-            .map(drop)
+        (self.upload_region_part(region, "", snapshot).await).map(drop)
     }
 
     /// Returns the regions that are still missing. The world starts by itself when there are none.

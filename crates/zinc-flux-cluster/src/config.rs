@@ -60,7 +60,7 @@ pub struct CoreConfig {
     /// The time between scheduled audits, or `None` for no scheduled audits.
     pub audit_interval: Option<Duration>,
     /// The size from which snapshots are left to [`poll_background_job`](crate::NodeCore::poll_background_job).
-    /// By default none is, which suits a driver with one thread.
+    /// By default none is, nor is the blob store's work, which suits a driver with one thread.
     pub min_snapshot_job_bytes: usize,
     /// The stored cell values from which a region's large records and its takeover are left to such jobs too.
     pub min_state_job_value_count: usize,
@@ -68,6 +68,8 @@ pub struct CoreConfig {
     pub min_apply_job_bytes: usize,
     /// The most groups in one report, and in one slice of the work that concerns many groups at once.
     pub max_slice_group_count: usize,
+    /// Larger data of a snapshot is stored and sent as a blob.
+    pub max_whole_snapshot_bytes: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -94,6 +96,7 @@ impl CoreConfig {
             min_state_job_value_count: usize::MAX,
             min_apply_job_bytes: usize::MAX,
             max_slice_group_count: 512,
+            max_whole_snapshot_bytes: 1 << 20,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }

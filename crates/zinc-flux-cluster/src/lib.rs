@@ -26,6 +26,7 @@ mod registry;
 mod relay;
 mod request;
 mod route;
+mod state_decoder;
 
 pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost, estimate_flat_cost};
 pub use config::{CoreConfig, Now, Tuning};
@@ -42,6 +43,8 @@ pub use message::{
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
-pub use region::{BackgroundJob, RegionCheckout, RegionTick, SealedRegionTick, TickError};
+pub use region::{
+    BackgroundJob, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
+};
 pub use request::MAX_PENDING_REQUEST_COUNT;
 pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{MAX_PAYLOAD_BYTES, NodeId};
+use crate::{NodeId, StateDecoder};
 
 /// The period of retransmissions, and of the other checks that run while something is outstanding.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,8 +51,11 @@ pub struct ReplicationConfig {
     pub is_host_initially_ready: bool,
     /// Whether no other node can hold a replica, so that an only voter may trust its disk.
     pub is_one_node_world: bool,
-    /// A larger snapshot is sent in chunks. It must be in `1..=MAX_PAYLOAD_BYTES`.
+    /// Larger data of a snapshot is stored and sent as a blob. It is also the most that a follower
+    /// requests at once, and must be positive.
     pub max_whole_snapshot_bytes: usize,
+    /// Decodes the snapshots that have blobs or are large.
+    pub decode_state: StateDecoder,
 }
 
 impl ReplicationConfig {
@@ -66,7 +69,8 @@ impl ReplicationConfig {
             demotion_delays: Some(DemotionDelays::WITHOUT_SPARE),
             is_host_initially_ready: true,
             is_one_node_world: false,
-            max_whole_snapshot_bytes: MAX_PAYLOAD_BYTES,
+            max_whole_snapshot_bytes: 1 << 20,
+            decode_state: |_, _| None,
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::disk::Disk;
 use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::peers::Peers;
+use crate::store_job::StoreTask;
 use crate::sync_meter::{HUNG_SYNC_DURATION, SlowSync};
 use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
 
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub timers: BTreeSet<(Duration, GroupId)>,
     /// Leaders that wait for their turn to send a snapshot.
     pub snapshot_queue: VecDeque<GroupId>,
+    pub store_tasks: VecDeque<StoreTask>,
     pub events: VecDeque<GroupEvent>,
     pub counters: ReplicationCounters,
 }

@@ -6,18 +6,20 @@
 use bytes::Bytes;
 
 use crate::membership::Membership;
-use crate::{GroupId, LogId, NodeId, ReplicaId};
+use crate::{DecodedState, GroupId, LogId, NodeId, ReplicaId};
 
 /// An output of [`Replication::poll_event`](crate::Replication::poll_event).
 #[derive(Debug)]
 #[expect(missing_docs, reason = "each variant's text describes its fields")]
 pub enum GroupEvent {
-    /// The state of `group` is now the snapshot `data`, taken at `index`. It is the first event of
-    /// every replica, and recurs when a lagging replica receives a snapshot.
+    /// The state of `group` is now the snapshot taken at `index`: `decoded` if there is one, and
+    /// otherwise `data`. It is the first event of every replica, and recurs when a lagging or damaged
+    /// follower receives a snapshot. For the latter, delivered entries may be delivered again.
     StateLoaded {
         group: GroupId,
         index: u64,
         data: Bytes,
+        decoded: Option<DecodedState>,
     },
     /// The entry `id` is committed. Indexes increase, with gaps for internal entries.
     Committed {
@@ -35,7 +37,8 @@ pub enum GroupEvent {
     RouteChanged { group: GroupId },
     /// The delivered state includes every entry committed before the read `token` was requested.
     ReadReady { group: GroupId, token: u64 },
-    /// The caller must encode the state of `request.group` and pass it to `provide_snapshot`.
+    /// The caller must encode the state of `request.group` and pass it to `provide_snapshot`, or call
+    /// `abandon_snapshot`.
     SnapshotRequested { request: SnapshotRequest },
     /// This node no longer holds a replica of `group`.
     ReplicaRemoved { group: GroupId },

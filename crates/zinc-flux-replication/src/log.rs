@@ -16,6 +16,8 @@ const MAX_RETAINED_CAPACITY: usize = 256;
 /// Entries for lagging followers are limited to the larger of these two sizes.
 const MIN_RETENTION_BYTES: usize = 512 << 10;
 const RETENTION_SNAPSHOT_MULTIPLE: usize = 6;
+/// The most that a snapshot's blobs add to that limit.
+const MAX_BLOB_RETENTION_BYTES: usize = 256 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryLog {
@@ -23,8 +25,9 @@ pub(crate) struct MemoryLog {
     base: LogId,
     entries: VecDeque<Entry>,
     size_bytes: usize,
-    /// The size of the most recent snapshot.
-    pub snapshot_bytes: usize,
+    /// The sizes of the most recent snapshot's data, and of its other blobs.
+    data_bytes: usize,
+    blob_bytes: usize,
     /// What `raft` reads once, at construction.
     pub initial_state: RaftState,
     /// Present only while the leader sends it.
@@ -40,12 +43,22 @@ fn get_entry_size(entry: &Entry) -> usize {
 }
 
 impl MemoryLog {
-    pub fn new(base: LogId, snapshot_bytes: usize) -> Self {
-        Self {
+    pub fn new(base: LogId, snapshot: &zinc_flux_blob::Snapshot) -> Self {
+        let mut log = Self {
             base,
-            snapshot_bytes,
             ..Self::default()
-        }
+        };
+        log.record_snapshot(snapshot);
+        log
+    }
+
+    pub fn record_snapshot(&mut self, snapshot: &zinc_flux_blob::Snapshot) {
+        self.data_bytes = snapshot.count_data_bytes();
+        self.blob_bytes = snapshot.count_bytes() - self.data_bytes;
+    }
+
+    pub fn get_snapshot_bytes(&self) -> usize {
+        self.data_bytes + self.blob_bytes
     }
 
     pub fn get_base_index(&self) -> u64 {
@@ -81,7 +94,8 @@ impl MemoryLog {
     /// Discards entries up to `unneeded_index`, and further ones while the size exceeds
     /// the retention limit, but none above `max_index`.
     pub fn compact(&mut self, unneeded_index: u64, max_index: u64) {
-        let max_bytes = MIN_RETENTION_BYTES.max(RETENTION_SNAPSHOT_MULTIPLE * self.snapshot_bytes);
+        let max_bytes = MIN_RETENTION_BYTES.max(RETENTION_SNAPSHOT_MULTIPLE * self.data_bytes)
+            + self.blob_bytes.min(MAX_BLOB_RETENTION_BYTES);
         while self.base.index < max_index
             && (self.base.index < unneeded_index || self.size_bytes > max_bytes)
             && let Some(entry) = self.entries.pop_front()

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zinc_flux_blob::BlobReference;
 use zinc_flux_prefetch::RecordArena;
 
 use crate::membership::Membership;
@@ -201,21 +202,32 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
     /// Asks a voter whether its rejoin still waits for a peer.
     ProbingQuery,
     ProbingConfirmation,
-    /// A part of an encoded `Raft` message with a snapshot.
-    SnapshotChunk {
-        position: ChunkPosition,
-        is_last: bool,
+    /// Asks for parts of the blobs of the leader's snapshot, and shows that its download continues.
+    BlobRequest {
+        snapshot_index: u64,
+        chunks: Vec<ChunkId>,
+    },
+    BlobChunk {
+        chunk: ChunkId,
         data: Data,
     },
-    ChunkRequest(ChunkPosition),
+    /// Asks the leader for a snapshot, because the sender's state has a damaged blob.
+    RepairRequest,
     /// Keeps a replica without state from being dropped while its leader's messages wait for a sync.
     KeepAlive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ChunkPosition {
-    pub transfer_id: u64,
-    pub index: u64,
+pub(crate) struct ChunkId {
+    pub blob: BlobReference,
+    pub offset: u32,
+    pub size_bytes: u32,
+}
+
+impl ChunkId {
+    pub fn get_range(self) -> std::ops::Range<usize> {
+        self.offset as usize..self.offset as usize + self.size_bytes as usize
+    }
 }
 
 /// How much of a replica's role it can fulfil, in increasing order.
@@ -283,6 +295,7 @@ pub(crate) struct RaftMessage<Data = Bytes> {
     /// For a snapshot, the encoded membership.
     context: Bytes,
     entries: SmallVec<[WireEntry<Data>; 1]>,
+    /// With the encoded manifest.
     snapshot: Option<Box<(LogId, Bytes)>>,
 }
 

@@ -92,6 +92,10 @@ pub struct ReplicationCounters {
     pub fenced_message_count: u64,
     /// Snapshots received from a leader.
     pub installed_snapshot_count: u64,
+    /// Bytes of blobs received from leaders.
+    pub received_blob_bytes: u64,
+    /// Replicas that reloaded their state because a blob was damaged.
+    pub repaired_replica_count: u64,
     /// Membership entries applied.
     pub membership_change_count: u64,
     /// Demotions of a failed voter that this node proposed.

@@ -134,7 +134,10 @@ impl NodeHandle {
             let state = build_region(&definition, build_contents(&definition), account_regions)?;
             let request = ControlRequest::CreateRegion {
                 region: definition.id,
-                snapshot: state.encode_snapshot().into(),
+                snapshot: (state
+                    .encode_with_blobs()
+                    .and_then(|snapshot| snapshot.pack()))
+                .expect("a new region is in memory"),
             };
             let sender = sender.clone();
             self.submit_request(Request::Control(request), move |result| {

@@ -1,56 +1,60 @@
 //! Carries a node's background jobs to their threads and back.
 //!
-//! Invariant: a job thread never waits for the node's lock, and an apply job never waits for a job of
-//! another kind.
+//! Invariant: a job thread never waits for the node's lock, and a job never waits for one of another class.
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use zinc_flux_cluster::{BackgroundJob, NodeCore, Now};
+use zinc_flux_cluster::{BackgroundJob, JobClass, NodeCore, Now};
+
+/// The name and the number of the threads of each class. Those that wait for the disk have several.
+const THREAD_POOLS: [(JobClass, &str, usize); 4] = [
+    (JobClass::Apply, "flux-apply", 1),
+    (JobClass::State, "flux-background", 1),
+    (JobClass::Bulk, "flux-bulk", 3),
+    (JobClass::Load, "flux-load", 4),
+];
 
 /// The node's ends of the queues. Dropping them ends the job threads.
 pub(crate) struct JobQueues {
-    apply_jobs: Sender<BackgroundJob>,
-    other_jobs: Sender<BackgroundJob>,
+    senders: [(JobClass, Sender<BackgroundJob>); THREAD_POOLS.len()],
     finished_jobs: Receiver<BackgroundJob>,
 }
 
 /// The ends that one job thread holds.
+#[derive(Clone)]
 pub(crate) struct JobWorker {
     pub thread_name: &'static str,
-    jobs: Receiver<BackgroundJob>,
+    jobs: Arc<Mutex<Receiver<BackgroundJob>>>,
     finished_jobs: Sender<BackgroundJob>,
 }
 
 impl JobQueues {
-    pub fn new() -> (Self, [JobWorker; 2]) {
+    pub fn new() -> (Self, Vec<JobWorker>) {
         let (finished_job_sender, finished_jobs) = mpsc::channel();
-        let create_worker = |thread_name| {
+        let mut workers = Vec::new();
+        let senders = THREAD_POOLS.map(|(class, thread_name, thread_count)| {
             let (job_sender, jobs) = mpsc::channel();
             let worker = JobWorker {
                 thread_name,
-                jobs,
+                jobs: Arc::new(Mutex::new(jobs)),
                 finished_jobs: finished_job_sender.clone(),
             };
-            (job_sender, worker)
-        };
-        let (apply_jobs, apply_worker) = create_worker("flux-apply");
-        let (other_jobs, other_worker) = create_worker("flux-background");
+            workers.extend(std::iter::repeat_n(worker, thread_count));
+            (class, job_sender)
+        });
         let queues = Self {
-            apply_jobs,
-            other_jobs,
+            senders,
             finished_jobs,
         };
-        (queues, [apply_worker, other_worker])
+        (queues, workers)
     }
 
     pub fn start_jobs(&self, core: &mut NodeCore) {
         while let Some(job) = core.poll_background_job() {
-            let sender = match job.is_apply_job() {
-                true => &self.apply_jobs,
-                false => &self.other_jobs,
-            };
+            let pool = (self.senders.iter()).find(|(class, _)| *class == job.get_class());
             // A job thread stops the node before it drops its receiver.
-            let _ = sender.send(job);
+            let _ = pool.expect("each class has threads").1.send(job);
         }
     }
 
@@ -64,7 +68,8 @@ impl JobQueues {
 impl JobWorker {
     /// Runs jobs until the node has stopped, and calls `wake_node` after each.
     pub fn run_jobs(&self, wake_node: impl Fn()) {
-        for mut job in &self.jobs {
+        let receive_job = || (self.jobs.lock().unwrap_or_else(PoisonError::into_inner)).recv();
+        while let Ok(mut job) = receive_job() {
             job.run();
             if self.finished_jobs.send(job).is_err() {
                 return;

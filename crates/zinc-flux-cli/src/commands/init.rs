@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
@@ -25,6 +24,7 @@ use crate::world_source::WorldSource;
 
 /// How long an uploaded region may stay missing before it is uploaded again.
 const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+const MIN_COPY_BYTES_PER_S: f64 = 10e6;
 
 pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArguments) -> Result<()> {
     let topology = source.build_topology();
@@ -135,8 +135,8 @@ pub async fn create_world(
         if upload_time.is_none_or(|time| time.elapsed() >= UPLOAD_RETRY_INTERVAL) {
             bar.set_position(region_count.saturating_sub(missing_regions.len()) as u64);
             let start_time = Instant::now();
-            upload_regions(client, &source, missing_regions, &bar).await?;
-            timer.exclude_duration(start_time.elapsed());
+            let copy_duration = upload_regions(client, &source, missing_regions, &bar).await?;
+            timer.exclude_duration(start_time.elapsed() + copy_duration);
             upload_time = Some(Instant::now());
         }
         progress = client.get_creation_progress().await?;
@@ -163,33 +163,33 @@ async fn require_format(client: &Client, format_version: u8) -> Result<()> {
     Ok(())
 }
 
+/// Returns the time that the nodes may need to copy the largest region to its other replicas.
 async fn upload_regions(
     client: &Client,
     source: &Arc<WorldSource>,
     regions: Vec<u32>,
     bar: &ProgressBar,
-) -> Result<()> {
+) -> Result<Duration> {
     let transfers = TransferGroup::new();
     let upload_region = async |region| {
         let source = source.clone();
-        let build_snapshot = move || {
-            source
-                .build_region(RegionId(region))
-                .map(|state| state.encode_snapshot())
-        };
-        let snapshot = Bytes::from(spawn_blocking(build_snapshot).await??);
-        let upload = async || client.create_region(region, snapshot.clone()).await;
-        transfers.run_transfer(snapshot.len(), upload).await?;
+        let build_snapshot =
+            move || anyhow::Ok(source.build_region(RegionId(region))?.encode_with_blobs()?);
+        let snapshot = spawn_blocking(build_snapshot).await??;
+        let blob_bytes = transfers.upload_snapshot(client, region, &snapshot).await?;
         bar.inc(1);
-        Ok(())
+        anyhow::Ok(blob_bytes)
     };
-    stream::iter(regions)
-        .map(Ok)
-        .try_for_each_concurrent(
-            choose_transfer_count(source.get_definition()),
-            upload_region,
-        )
-        .await
+    let blob_bytes = stream::iter(regions)
+        .map(upload_region)
+        .buffer_unordered(choose_transfer_count(source.get_definition()))
+        .try_fold(0, async |max_bytes, blob_bytes| {
+            Ok(blob_bytes.max(max_bytes))
+        })
+        .await?;
+    Ok(Duration::from_secs_f64(
+        blob_bytes as f64 / MIN_COPY_BYTES_PER_S,
+    ))
 }
 
 fn print_totals(source: &WorldSource) -> Result<()> {

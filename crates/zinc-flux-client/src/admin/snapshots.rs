@@ -23,4 +23,41 @@ impl Client {
             .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT)))
         .await
     }
+
+    /// Like [`create_region`](Self::create_region), from the manifest of a snapshot. If the result is not
+    /// empty, upload the blobs with those indexes and repeat the call.
+    pub async fn create_region_from_manifest(
+        &self,
+        region: u32,
+        manifest: Bytes,
+    ) -> Result<Vec<u32>, ClientError> {
+        let body = self.upload_region_part(region, "", manifest).await?;
+        if body.is_empty() {
+            return Ok(Vec::new());
+        }
+        crate::transport::decode_json(&body)
+    }
+
+    /// Stores the blobs of the snapshot `packed`, for the manifest of `region`.
+    pub async fn upload_region_blobs(&self, region: u32, packed: Bytes) -> Result<(), ClientError> {
+        (self.upload_region_part(region, "/blobs", packed).await).map(drop)
+    }
+
+    pub(super) async fn upload_region_part(
+        &self,
+        region: u32,
+        subpath: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<Bytes, ClientError> {
+        let request = ApiRequest::new(
+            Method::PUT,
+            format!("/v1/world/creation/regions/{region}{subpath}"),
+        )
+        .with_region(region)
+        .with_body("application/octet-stream", body);
+        (self
+            .transport
+            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT)))
+        .await
+    }
 }

@@ -7,16 +7,17 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use zinc_flux_blob::Snapshot;
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::{GroupId, NodeId, encode_value};
+use zinc_flux_replication::{GroupId, LoadedSnapshot, NodeId, encode_value};
 
 use super::Control;
 use super::directory::DirectoryState;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::placement::REPLICA_COUNT;
 use super::protocol::{DIRECTORY_LEADER, Outcome, format_nodes};
+use super::region_upload::{UploadJob, UploadOutput, UploadPart};
 use super::replica::{log_refusal, proves_existence};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
@@ -27,6 +28,7 @@ use crate::message::{
 };
 use crate::registry::encode_empty_shard;
 use crate::request::ReplyTo;
+use crate::state_decoder::DecodedRegion;
 
 /// A new attempt to create a group skips this many terms, which exceeds the earlier one's elections.
 pub(super) const SUPERSEDING_TERM_INCREMENT: u64 = 1 << 10;
@@ -136,13 +138,13 @@ impl Control {
         );
     }
 
-    /// Forwards the snapshot to the region's first leader, which probes the region's other nodes.
+    /// Forwards `part` to the region's first leader, which probes the region's other nodes.
     pub(super) fn begin_region(
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
         region: RegionId,
-        snapshot: Bytes,
+        part: UploadPart,
     ) -> Outcome {
         let (view, node, group) = (
             self.agent.get_view(),
@@ -158,20 +160,11 @@ impl Control {
         if view.is_running() || proves_existence(context, group) {
             return Ok(Some(ControlResponse::Done));
         }
-        if nodes[0] == node {
-            validate_snapshot(view, region, &snapshot, context.get_format_version()).map_err(
-                |cause| ControlError::Invalid(format!("the snapshot for region {region} {cause}")),
-            )?;
-            let purpose = BroadcastPurpose::CreateRegion(reply_to, region, snapshot);
-            self.operations.start_broadcast(
-                context,
-                nodes,
-                &PeerRequest::ProbeReplica(group),
-                STEP_TIMEOUT,
-                purpose,
-            );
-        } else {
-            let request = ControlRequest::CreateRegion { region, snapshot };
+        if nodes[0] != node {
+            let request = match part {
+                UploadPart::Snapshot(snapshot) => ControlRequest::CreateRegion { region, snapshot },
+                UploadPart::Blobs(blobs) => ControlRequest::UploadRegionBlobs { region, blobs },
+            };
             let timeout = request.get_timeout();
             self.operations.start_request(
                 context,
@@ -180,7 +173,63 @@ impl Control {
                 timeout,
                 Continuation::Respond(reply_to),
             );
+        } else if let UploadPart::Snapshot(snapshot) = &part
+            && snapshot.len() <= context.config.max_whole_snapshot_bytes
+            && !Snapshot::has_packed_blobs(snapshot)
+        {
+            validate_snapshot(view, region, &RegionState::decode_snapshot(snapshot))?;
+            return self.probe_region(context, reply_to, region, snapshot.clone().into());
+        } else {
+            self.uploads.start_job(context, reply_to, region, part);
         }
+        Ok(None)
+    }
+
+    pub(crate) fn poll_upload_job(&mut self) -> Option<UploadJob> {
+        self.uploads.jobs.pop_front()
+    }
+
+    pub(crate) fn finish_upload_job(&mut self, context: &mut Context, job: UploadJob) {
+        let (reply_to, region) = (job.reply_to, job.region);
+        let outcome = job.into_output().and_then(|output| match output {
+            UploadOutput::StoredBlobs(blobs) => {
+                self.uploads.blobs.entry(region).or_default().extend(blobs);
+                Ok(Some(ControlResponse::Done))
+            }
+            UploadOutput::MissingBlobs(indexes) => Ok(Some(ControlResponse::MissingBlobs(indexes))),
+            UploadOutput::Loaded(_) if self.agent.get_view().is_running() => {
+                Ok(Some(ControlResponse::Done))
+            }
+            UploadOutput::Loaded(snapshot) => {
+                let view = self.agent.get_view();
+                // The world may have been placed anew during the job.
+                if view.get_group_nodes(GroupId(region.0))?[0] != context.config.node_id {
+                    return Err(ControlError::Unavailable(format!(
+                        "region {region} has moved"
+                    )));
+                }
+                let state = snapshot
+                    .get_decoded_state()
+                    .and_then(|state| state.downcast_ref());
+                validate_snapshot(view, region, state.expect("a region's snapshot is decoded"))?;
+                self.probe_region(context, reply_to, region, snapshot)
+            }
+        });
+        super::protocol::send_outcome(context, reply_to, outcome);
+    }
+
+    fn probe_region(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        snapshot: LoadedSnapshot,
+    ) -> Outcome {
+        let group = GroupId(region.0);
+        let nodes = self.agent.get_view().get_group_nodes(group)?;
+        let purpose = BroadcastPurpose::CreateRegion(reply_to, region, snapshot.into());
+        let request = PeerRequest::ProbeReplica(group);
+        (self.operations).start_broadcast(context, nodes, &request, STEP_TIMEOUT, purpose);
         Ok(None)
     }
 
@@ -188,7 +237,7 @@ impl Control {
         &mut self,
         context: &mut Context,
         region: RegionId,
-        snapshot: Bytes,
+        snapshot: LoadedSnapshot,
         broadcast: &BroadcastResult,
     ) -> Outcome {
         let (view, group) = (self.agent.get_view(), GroupId(region.0));
@@ -201,6 +250,7 @@ impl Control {
             }
             create_group(context, group, term, snapshot, view.get_group_nodes(group)?)?;
         }
+        self.uploads.blobs.remove(&region);
         Ok(Some(ControlResponse::Done))
     }
 
@@ -317,7 +367,7 @@ fn create_group(
     context: &mut Context,
     group: GroupId,
     term: u64,
-    snapshot: Bytes,
+    snapshot: impl Into<LoadedSnapshot>,
     nodes: &[NodeId],
 ) -> Result<(), ControlError> {
     let result = context
@@ -363,17 +413,17 @@ fn validate_plan(input: &WorldInput, seed_count: usize) -> Result<(), String> {
 fn validate_snapshot(
     view: &ClusterView,
     region: RegionId,
-    snapshot: &[u8],
-    format_version: u8,
-) -> Result<(), String> {
-    let state =
-        RegionState::decode_snapshot(snapshot).map_err(|error| format!("is malformed: {error}"))?;
-    if state.get_format_version() > format_version {
-        return Err(format!(
-            "has format version {}, but the world has {format_version}; start every node with the later release, and run `zinc-flux upgrade finalize`",
-            state.get_format_version()
-        ));
-    }
+    decoded: &DecodedRegion,
+) -> Result<(), ControlError> {
+    let result = (decoded
+        .as_ref()
+        .map_err(|error| format!("is malformed: {error}")))
+    .and_then(|state| validate_state(view, region, state));
+    result
+        .map_err(|cause| ControlError::Invalid(format!("the snapshot for region {region} {cause}")))
+}
+
+fn validate_state(view: &ClusterView, region: RegionId, state: &RegionState) -> Result<(), String> {
     let definition = state.get_definition();
     if definition.id != region {
         return Err(format!("holds region {}", definition.id));

@@ -18,6 +18,7 @@ mod partner_silence;
 mod placement;
 mod protocol;
 mod readiness;
+mod region_upload;
 mod release;
 mod replica;
 mod reporting;
@@ -59,6 +60,8 @@ use disk_check::SyncWaiters;
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
+pub(crate) use region_upload::UploadJob;
+use region_upload::{RegionUploads, UploadPart};
 pub use release::NO_RECOVERY_NEEDED;
 use release::{ReleaseCaller, ReleaseScheduler};
 pub use restart_plan::plan_restart;
@@ -79,6 +82,7 @@ pub(crate) struct Control {
     view_refresher: ViewRefresher,
     freeze: FreezeState,
     reservations: ReservationTable,
+    uploads: RegionUploads,
     is_stopping: bool,
 }
 
@@ -95,6 +99,7 @@ impl Control {
             view_refresher: ViewRefresher::default(),
             freeze: FreezeState::new(context, node_values),
             reservations: ReservationTable::new(context.now.monotonic),
+            uploads: RegionUploads::default(),
             is_stopping: false,
         }
     }
@@ -111,6 +116,9 @@ impl Control {
         }
         self.agent.process(context, regions, shards);
         self.directory.process(context);
+        if !self.uploads.blobs.is_empty() && self.agent.get_view().is_running() {
+            self.uploads.blobs.clear();
+        }
         self.start_readiness_broadcast(context);
         self.begin_due_releases(context);
         self.sync_waiters.send_due_responses(context);
@@ -281,7 +289,10 @@ impl Control {
             ),
             Peer(PeerRequest::StageRegion(staged)) => self.stage_region(context, staged),
             Public(ControlRequest::CreateRegion { region, snapshot }) => {
-                self.begin_region(context, reply_to, region, snapshot)
+                self.begin_region(context, reply_to, region, UploadPart::Snapshot(snapshot))
+            }
+            Public(ControlRequest::UploadRegionBlobs { region, blobs }) => {
+                self.begin_region(context, reply_to, region, UploadPart::Blobs(blobs))
             }
             Public(ControlRequest::GetView) => Ok(Some(ControlResponse::View(Arc::clone(
                 self.agent.get_view(),
@@ -457,7 +468,7 @@ impl Control {
             ),
             BroadcastPurpose::CreateRegion(reply_to, region, snapshot) => (
                 reply_to,
-                self.finish_region_broadcast(context, region, snapshot, &broadcast),
+                self.finish_region_broadcast(context, region, *snapshot, &broadcast),
             ),
             BroadcastPurpose::CheckRestart(intent) => (
                 intent.reply_to,

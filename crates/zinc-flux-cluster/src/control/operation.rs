@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
@@ -34,7 +33,11 @@ pub(super) enum Continuation {
 /// What to do with the responses of several nodes.
 pub(super) enum BroadcastPurpose {
     CreateDirectory(ReplyTo, WorldInput),
-    CreateRegion(ReplyTo, RegionId, Bytes),
+    CreateRegion(
+        ReplyTo,
+        RegionId,
+        Box<zinc_flux_replication::LoadedSnapshot>,
+    ),
     CreateShard(ShardPlan),
     BuildStatus,
     CheckReadiness(Vec<(ReplyTo, Duration)>),

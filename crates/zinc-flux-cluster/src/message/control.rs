@@ -21,12 +21,20 @@ use super::view::{ClusterView, InheritedAccess, MemberState, TokenRecord, WorldP
 pub enum ControlRequest {
     /// Begins or resumes the creation of the world. Returns `Creation`.
     BeginWorld(Arc<WorldPlan>),
-    /// Creates one region of a world that is being created, unless it exists. Returns `Done`.
+    /// Creates one region of a world that is being created, unless it exists. Returns `Done`, or
+    /// `MissingBlobs` for a manifest.
     CreateRegion {
         /// The region to create.
         region: RegionId,
-        /// Its initial state, from `RegionState::encode_snapshot`.
+        /// Its initial state: a packed snapshot, or the manifest of one whose blobs were uploaded.
         snapshot: Bytes,
+    },
+    /// Stores blobs for a later `CreateRegion`. Returns `Done`.
+    UploadRegionBlobs {
+        /// The region whose manifest names them.
+        region: RegionId,
+        /// A packed snapshot, whose data is ignored.
+        blobs: Bytes,
     },
     /// Returns `Creation`. The world starts by itself when no region is missing.
     GetCreationProgress,
@@ -211,6 +219,7 @@ impl ControlRequest {
             | Self::ChangeTopology { .. }
             | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
+            | Self::UploadRegionBlobs { .. }
             | Self::ReleaseGroup { .. } => Duration::from_secs(15),
             Self::CheckRestart(_) | Self::ReserveRestart { .. } => Duration::from_secs(6),
             _ => Duration::from_secs(5),
@@ -223,6 +232,8 @@ impl ControlRequest {
 pub enum ControlResponse {
     /// The request took effect.
     Done,
+    /// The indexes of the blobs that must be uploaded before the request is repeated.
+    MissingBlobs(Vec<u32>),
     /// Node IDs, in ascending order.
     Nodes(Vec<NodeId>),
     /// The state of the world's creation.

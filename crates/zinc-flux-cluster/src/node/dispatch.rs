@@ -36,6 +36,7 @@ impl NodeCore {
             self.control
                 .process(&mut self.context, &mut self.regions, &self.shards);
             self.shards.process(&mut self.context)?;
+            has_progress |= self.run_store_jobs();
             has_progress |= self.dispatch_route_changes();
             has_progress |= self.dispatch_requests()?;
             has_progress |= self.account_locator.send_requests(&mut self.context);
@@ -57,6 +58,22 @@ impl NodeCore {
         {
             self.fatal_error = self.dispatch_request(inbound).err();
         }
+    }
+
+    /// Does the blob store's work in place, if the driver takes no snapshot jobs. Returns whether there was any.
+    fn run_store_jobs(&mut self) -> bool {
+        let (context, mut has_progress) = (&mut self.context, false);
+        if context.config.min_snapshot_job_bytes == usize::MAX {
+            while let Some(job) = context.replication.poll_store_job() {
+                (context.replication).finish_store_job(context.now.monotonic, job);
+                has_progress = true;
+            }
+            while let Some(job) = self.control.poll_upload_job() {
+                self.control.finish_upload_job(context, job);
+                has_progress = true;
+            }
+        }
+        has_progress
     }
 
     fn dispatch_group_events(&mut self) -> Result<bool, FatalError> {

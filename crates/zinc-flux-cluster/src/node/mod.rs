@@ -64,6 +64,8 @@ impl NodeCore {
             sync_merge_delay: Duration::from_micros(config.tuning.sync_merge_delay_us),
             is_host_initially_ready: !config.requires_region_ready,
             is_one_node_world: config.seed_peers.is_empty(),
+            max_whole_snapshot_bytes: config.max_whole_snapshot_bytes,
+            decode_state: crate::state_decoder::decode_state,
             ..ReplicationConfig::new(config.node_id, random.u64(..))
         };
         let mut context = Context {
@@ -262,6 +264,12 @@ impl NodeCore {
             .poll_job()
             .map(|job| JobOwner::Shard(job.into()));
         (shard_job.or_else(|| self.regions.poll_background_job().map(JobOwner::Region)))
+            .or_else(|| {
+                Some(JobOwner::Store(
+                    self.context.replication.poll_store_job()?.into(),
+                ))
+            })
+            .or_else(|| Some(JobOwner::Upload(self.control.poll_upload_job()?.into())))
             .map(BackgroundJob)
     }
 
@@ -271,6 +279,14 @@ impl NodeCore {
         if self.fatal_error.is_none() {
             let result = match job.0 {
                 JobOwner::Region(job) => self.regions.finish_job(&mut self.context, job),
+                JobOwner::Store(job) => {
+                    (self.context.replication).finish_store_job(self.context.now.monotonic, *job);
+                    Ok(())
+                }
+                JobOwner::Upload(job) => {
+                    self.control.finish_upload_job(&mut self.context, *job);
+                    Ok(())
+                }
                 JobOwner::Shard(job) => self.shards.finish_job(&mut self.context, *job),
             };
             self.fatal_error = result.err();

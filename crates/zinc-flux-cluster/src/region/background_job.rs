@@ -13,6 +13,8 @@ pub struct BackgroundJob(pub(crate) JobOwner);
 pub(crate) enum JobOwner {
     Region(RegionJob),
     Shard(Box<ShardJob>),
+    Store(Box<zinc_flux_replication::StoreJob>),
+    Upload(Box<crate::control::UploadJob>),
 }
 
 pub(crate) struct RegionJob(pub(super) JobKind);
@@ -23,11 +25,30 @@ pub(super) enum JobKind {
     State(StateJob),
 }
 
+/// A driver runs each class on threads of its own, so that no job waits for one of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobClass {
+    /// Applies backlogs. Such jobs are short and frequent, and the node does their work under its lock
+    /// if they are late.
+    Apply,
+    /// Computes what a large region waits for.
+    State,
+    /// Encodes a snapshot, or reads or writes many blobs. Neither a tick nor a command waits for it.
+    Bulk,
+    /// Reads the few blobs that a command waits for.
+    Load,
+}
+
 impl BackgroundJob {
-    /// Returns whether the job applies backlogs. Such jobs are short and frequent, and the node
-    /// does their work under its lock if they wait behind the others.
-    pub fn is_apply_job(&self) -> bool {
-        matches!(self.0, JobOwner::Region(RegionJob(JobKind::Apply(_))))
+    /// Returns the threads on which the job belongs.
+    pub fn get_class(&self) -> JobClass {
+        match &self.0 {
+            JobOwner::Region(RegionJob(JobKind::Apply(_))) => JobClass::Apply,
+            JobOwner::Region(RegionJob(JobKind::Snapshot(_)))
+            | JobOwner::Store(_)
+            | JobOwner::Upload(_) => JobClass::Bulk,
+            JobOwner::Region(_) | JobOwner::Shard(_) => JobClass::State,
+        }
     }
 
     /// Does the job's work. It needs no lock.
@@ -35,6 +56,8 @@ impl BackgroundJob {
         let kind = match &mut self.0 {
             JobOwner::Region(job) => &mut job.0,
             JobOwner::Shard(job) => return job.run(),
+            JobOwner::Store(job) => return job.run(),
+            JobOwner::Upload(job) => return job.run(),
         };
         match kind {
             JobKind::Apply(job) => job.run(),

@@ -38,7 +38,7 @@ mod view_gate;
 mod write_queue;
 mod writes;
 
-pub use self::background_job::BackgroundJob;
 pub(crate) use self::background_job::JobOwner;
+pub use self::background_job::{BackgroundJob, JobClass};
 pub(crate) use self::host::RegionHost;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};

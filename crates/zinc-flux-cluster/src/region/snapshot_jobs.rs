@@ -44,15 +44,14 @@ impl SnapshotJob {
     pub fn finish(mut self, context: &mut Context) {
         self.encode();
         match (self.snapshot_use, self.part) {
-            (SnapshotUse::Replication(request), _) => {
-                let snapshot = self
-                    .snapshot
-                    .encode_with_blobs()
-                    .and_then(|snapshot| snapshot.pack());
-                context
-                    .replication
-                    .provide_snapshot(request, snapshot.expect("the blobs are in memory"))
-            }
+            (SnapshotUse::Replication(request), _) => match self.snapshot.encode_with_blobs() {
+                Ok(snapshot) => (context.replication).provide_snapshot(request, snapshot.clone()),
+                Err(error) => {
+                    tracing::error!(group = request.group.0, %error, "cannot encode a snapshot");
+                    context.replication.report_damage(request.group);
+                    context.replication.abandon_snapshot(request);
+                }
+            },
             (SnapshotUse::Read(reply_to, ..), Some(Ok(part))) => {
                 context.respond(
                     reply_to,
@@ -62,6 +61,9 @@ impl SnapshotJob {
             (SnapshotUse::Read(reply_to, _), Some(Err(error))) => {
                 let (region, epoch) = self.origin;
                 tracing::error!(region = region.0, epoch, %error, "cannot read the snapshot of a cut");
+                context
+                    .replication
+                    .report_damage(crate::message::get_group_id(region));
                 context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
             }
             _ => {}

@@ -38,3 +38,8 @@ impl ShardJob {
         }
     }
 }
+
+/// Decodes a snapshot before its replica receives it. The result holds that of a [`ShardWork::Decode`].
+pub(crate) fn decode_shard(snapshot: &Snapshot) -> zinc_flux_replication::DecodedState {
+    Box::new(ShardState::decode_snapshot(snapshot.clone()))
+}

@@ -24,6 +24,6 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use jobs::ShardJob;
+pub(crate) use jobs::{ShardJob, decode_shard};
 pub(crate) use locator::AccountLocator;
 pub(crate) use shards::{ShardHost, encode_empty_shard};

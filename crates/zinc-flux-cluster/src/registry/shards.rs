@@ -59,7 +59,14 @@ impl ShardReplica {
         event: GroupEvent,
     ) -> Result<Option<(ShardWork, bool)>, FatalError> {
         match event {
-            GroupEvent::StateLoaded { index, data, .. } => {
+            GroupEvent::StateLoaded {
+                index,
+                data,
+                decoded,
+                ..
+            } => {
+                let result =
+                    decoded.map(|state| *state.downcast().expect("a shard's state was decoded"));
                 let snapshot = Snapshot::unpack(data)
                     .map_err(|error| build_error(shard, index, error.to_string()))?;
                 context.replication.set_host_ready(shard.get_group(), false);
@@ -70,7 +77,7 @@ impl ShardReplica {
                     value_count >= context.config.min_state_job_value_count,
                 );
                 self.load = Some(load.clone());
-                return Ok(Some((ShardWork::Decode(load, snapshot, None), is_large)));
+                return Ok(Some((ShardWork::Decode(load, snapshot, result), is_large)));
             }
             GroupEvent::Committed { id, data, .. } => {
                 let command: ShardCommand = postcard::from_bytes(&data)
@@ -119,9 +126,7 @@ fn finish_job(
     job.run();
     match job.work {
         ShardWork::Encode(request, _, Some(snapshot)) => {
-            context
-                .replication
-                .provide_snapshot(request, snapshot.pack().expect("resident"));
+            context.replication.provide_snapshot(request, snapshot);
         }
         ShardWork::Decode(load, _, Some(result)) => {
             if let Some(replica) = replica

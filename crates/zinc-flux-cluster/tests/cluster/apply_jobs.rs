@@ -27,7 +27,11 @@ fn take_jobs(cluster: &mut TestCluster) -> [BackgroundJob; 3] {
     cluster.run_for(Duration::from_millis(300));
     [0, 1, 2].map(|node| {
         let job = cluster.wait_for(|cluster| cluster.get_core(node).poll_background_job());
-        assert!(job.is_apply_job(), "node {node}");
+        assert_eq!(
+            job.get_class(),
+            zinc_flux_cluster::JobClass::Apply,
+            "node {node}"
+        );
         job
     })
 }

@@ -13,7 +13,7 @@ use super::election::can_campaign;
 use super::handover::Handover;
 use crate::context::Context;
 use crate::membership::{Member, Membership};
-use crate::message::{GroupMessage, Readiness, ReplicaMessage, ReplicaReport, decode_membership};
+use crate::message::{GroupMessage, Readiness, ReplicaMessage, ReplicaReport};
 use crate::peers::PeerChange;
 use crate::{LogId, MessageError, NodeId, ReplicaId};
 
@@ -57,32 +57,25 @@ impl Replica {
                     self.consensus.send_heartbeat(sender.replica);
                 }
             }
-            ReplicaMessage::SnapshotChunk {
-                position,
-                is_last,
-                data,
-            } => match (self.chunk_receiver).append_chunk(context.now, sender, position, data) {
-                Some(_) if is_last => {
-                    let data = self.chunk_receiver.take_data();
-                    let message @ ReplicaMessage::Raft { .. } = postcard::from_bytes(&data)? else {
-                        return Err(MessageError::InvalidField("chunked message"));
-                    };
-                    self.handle_message(context, sender, message)?;
-                }
-                Some(next_position) => {
-                    let message = ReplicaMessage::ChunkRequest(next_position);
-                    self.consensus.send_message(context, 0, sender, message);
-                }
-                None => {}
-            },
-            ReplicaMessage::ChunkRequest(position) => {
+            ReplicaMessage::BlobRequest {
+                snapshot_index,
+                chunks,
+            } => {
                 if let Some(leadership) = &mut self.leadership {
-                    (leadership.followers).send_chunk(
+                    let (group, followers) = (self.consensus.group, &mut leadership.followers);
+                    followers.handle_blob_request(
                         context,
-                        &self.consensus,
+                        group,
                         sender.replica,
-                        position,
+                        snapshot_index,
+                        chunks,
                     );
+                }
+            }
+            ReplicaMessage::BlobChunk { chunk, data } => self.receive_chunk(context, chunk, data),
+            ReplicaMessage::RepairRequest => {
+                if let Some(leadership) = &mut self.leadership {
+                    (leadership.followers).request_repair(context, &self.consensus, sender.replica);
                 }
             }
             ReplicaMessage::KeepAlive => {}
@@ -156,15 +149,7 @@ impl Replica {
                 self.snapshotter.unneeded_index = message.commit_term;
                 consensus.step_raft(message);
             }
-            MessageType::MsgSnapshot => {
-                let membership = decode_membership(&message.context)?;
-                consensus.step_raft(message);
-                if consensus.raft.snap().is_some() {
-                    consensus.membership = membership;
-                    self.update_leadership(context);
-                    self.writer.write_changes(context, &mut self.consensus);
-                }
-            }
+            MessageType::MsgSnapshot => self.receive_snapshot(context, message)?,
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 match &mut self.leadership {
                     Some(leadership) if message.term == leadership.get_term() => {
@@ -297,6 +282,11 @@ impl Replica {
 
     /// Returns whether the change concerns this replica.
     pub fn handle_peer_change(&mut self, node: NodeId, change: PeerChange) -> bool {
+        if change == PeerChange::Restarted
+            && let Some(download) = &mut self.download
+        {
+            download.fence_node(node);
+        }
         if change == PeerChange::Restarted
             && let Some(handover) = &mut self.handover
         {

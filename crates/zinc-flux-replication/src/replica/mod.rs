@@ -5,12 +5,13 @@
 //! it, in the order that Raft requires. `Raft::tick` is never called: elections follow the liveness
 //! of the leader's node, so an idle group has no timer.
 
-mod chunks;
 mod consensus;
 mod demotion;
+mod download;
 mod election;
 mod handover;
 mod inbound;
+mod installation;
 mod leader;
 mod operations;
 mod rejoin;
@@ -24,11 +25,12 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use zinc_flux_prefetch::RecordArena;
 
-use self::chunks::ChunkReceiver;
 use self::consensus::Consensus;
 use self::demotion::find_demotion;
+use self::download::Download;
 use self::election::ElectionTimer;
 use self::handover::Handover;
+use self::installation::Repair;
 use self::leader::Leadership;
 use self::rejoin::Rejoin;
 use self::reporter::Reporter;
@@ -50,7 +52,8 @@ pub(crate) struct Replica {
     leadership: Option<Leadership>,
     handover: Option<Box<Handover>>,
     snapshotter: Snapshotter,
-    chunk_receiver: ChunkReceiver,
+    download: Option<Box<Download>>,
+    repair: Option<Box<Repair>>,
     reporter: Reporter,
     received_entries: RecordArena,
     is_host_ready: bool,
@@ -71,7 +74,8 @@ impl Replica {
             leadership: None,
             handover: None,
             snapshotter: Snapshotter::default(),
-            chunk_receiver: ChunkReceiver::default(),
+            download: None,
+            repair: None,
             reporter: Reporter::default(),
             received_entries: RecordArena::default(),
             has_received_message: true,
@@ -83,7 +87,9 @@ impl Replica {
     pub fn advance(&mut self, context: &mut Context) {
         self.writer.observe_syncs(context, &mut self.consensus);
         self.update_leadership(context);
+        self.advance_download(context);
         self.write_and_apply(context);
+        self.advance_repair(context);
         for voter in self.rejoin.advance(context, &mut self.consensus) {
             self.send_follower_status(context, voter);
         }
@@ -99,15 +105,16 @@ impl Replica {
         if let Some(Leadership { followers, .. }) = &self.leadership {
             self.snapshotter.unneeded_index = followers.get_unneeded_index(context, consensus);
         }
-        self.snapshotter.compact_log(consensus);
+        self.snapshotter
+            .compact_log(consensus, self.repair.is_some());
         self.snapshotter.queue_transfer(context, consensus);
         if self.writer.has_unsynced_writes() && self.depends_on_sync() {
             self.writer.await_syncs(context, self.consensus.group);
         }
     }
 
-    pub fn drop_stalled_snapshot(&mut self, context: &Context) {
-        self.chunk_receiver.drop_stalled_message(context);
+    fn is_ready_to_lead(&self) -> bool {
+        self.is_host_ready && self.repair.is_none()
     }
 
     /// Whether a sync could let this replica progress without any further input.
@@ -126,7 +133,7 @@ impl Replica {
             Readiness::Probing
         } else if !self.rejoin.is_finished() || self.consensus.has_faster_voter(context) {
             Readiness::Lagging
-        } else if self.is_host_ready {
+        } else if self.is_ready_to_lead() {
             Readiness::ReadyToLead
         } else {
             Readiness::Following
@@ -197,6 +204,7 @@ impl Replica {
     fn advance_leadership(&mut self, context: &mut Context) {
         let (can_change_membership, is_handing_over) =
             (self.can_change_membership(), self.is_handing_over());
+        let is_ready = self.is_ready_to_lead();
         let (readiness, consensus) = (self.get_readiness(context), &mut self.consensus);
         let Some(leadership) = &mut self.leadership else {
             return;
@@ -211,7 +219,7 @@ impl Replica {
         leadership.reads.advance(context, consensus);
         if !is_handing_over
             && let Some(successor) =
-                leadership.find_required_successor(context, consensus, self.is_host_ready)
+                leadership.find_required_successor(context, consensus, is_ready)
         {
             // The caller has not asked for this handover, so it would keep proposing.
             leadership.resign(context, consensus.group);
@@ -266,7 +274,7 @@ impl Replica {
     }
 
     fn advance_election(&mut self, context: &mut Context) {
-        let consensus = &mut self.consensus;
+        let (is_ready, consensus) = (self.is_ready_to_lead(), &mut self.consensus);
         if consensus.find_leader().is_some()
             || !(consensus.is_initialized() || self.rejoin.is_restoration())
             || self.rejoin.is_probing()
@@ -276,7 +284,7 @@ impl Replica {
         }
         // A leader that a membership change has removed is no longer a leader.
         consensus.raft.leader_id = raft::INVALID_ID;
-        if !(self.election_timer).poll_campaign(context, consensus, self.is_host_ready) {
+        if !(self.election_timer).poll_campaign(context, consensus, is_ready) {
             return;
         }
         if (self.election_timer).begin_attempt(context, consensus, &self.rejoin) {

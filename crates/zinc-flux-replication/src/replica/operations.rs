@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_blob::Snapshot;
 
 use super::Replica;
 use super::handover::Handover;
@@ -11,7 +12,7 @@ use crate::context::Context;
 use crate::disk::GroupMetadata;
 use crate::lazy::CommitCheck;
 use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::{Readiness, ReplicaMessage};
+use crate::message::{ChunkId, Readiness, ReplicaMessage};
 use crate::{
     GroupError, GroupEvent, GroupStatus, LogId, NodeId, Quorums, ReplicaId, Route, SnapshotRequest,
 };
@@ -301,13 +302,18 @@ impl Replica {
         self.snapshotter.start_transfer(context, &self.consensus);
     }
 
-    /// Returns the size of the snapshot that is requested or in flight to a follower, if any.
+    /// Returns the most bytes in flight of the snapshot that is requested or sent to a follower, if any.
     pub fn get_transfer_size(&self, context: &Context) -> Option<usize> {
         let is_in_flight = self.leadership.as_ref().is_some_and(|leadership| {
             (leadership.followers).has_snapshot_in_flight(context, &self.consensus)
         });
-        (is_in_flight || self.snapshotter.has_request())
-            .then_some(self.consensus.raft.store().snapshot_bytes)
+        (is_in_flight || self.snapshotter.has_request()).then_some(
+            self.consensus
+                .raft
+                .store()
+                .get_snapshot_bytes()
+                .min(context.config.max_whole_snapshot_bytes),
+        )
     }
 
     pub fn start_checkpoint(&mut self, context: &mut Context) {
@@ -318,10 +324,27 @@ impl Replica {
         &mut self,
         context: &mut Context,
         request: &SnapshotRequest,
-        data: Bytes,
+        state: Option<Snapshot>,
     ) {
         let followers = (self.leadership.as_mut()).map(|leadership| &mut leadership.followers);
-        (self.snapshotter).provide_snapshot(context, &mut self.consensus, followers, request, data);
+        (self.snapshotter).provide_snapshot(
+            context,
+            &mut self.consensus,
+            followers,
+            request,
+            state,
+        );
+    }
+
+    pub fn send_chunks(
+        &mut self,
+        context: &mut Context,
+        receiver: Member,
+        chunks: Vec<(ChunkId, Bytes)>,
+    ) {
+        if let Some(Leadership { followers, .. }) = &mut self.leadership {
+            followers.send_chunks(context, &self.consensus, receiver, chunks);
+        }
     }
 
     pub fn exclude_lost_nodes(

@@ -100,6 +100,6 @@ impl Replica {
 
     /// Whether the replica holds memory that the idle check frees unless a message arrives.
     pub fn is_incomplete(&self) -> bool {
-        !self.is_initialized() || self.chunk_receiver.has_partial_message()
+        !self.is_initialized()
     }
 }

@@ -2,17 +2,14 @@
 //!
 //! Invariant: the entries above a requested snapshot stay in memory until it is provided.
 
-use bytes::Bytes;
+use zinc_flux_blob::Snapshot;
 use zinc_flux_storage::{GroupSnapshot, LogEntry};
 
 use super::consensus::Consensus;
 use super::leader::Followers;
 use crate::context::Context;
-use crate::message::{build_snapshot, encode_value, is_membership_entry};
+use crate::message::{encode_value, is_membership_entry};
 use crate::{GroupEvent, LogId, SnapshotRequest};
-
-/// A follower stores its snapshot in one record of the write-ahead log.
-const MAX_SNAPSHOT_BYTES: usize = u32::MAX as usize;
 
 #[derive(Debug, Default)]
 pub(super) struct Snapshotter {
@@ -29,11 +26,19 @@ impl Snapshotter {
         self.requested_index.is_some()
     }
 
-    pub fn compact_log(&self, consensus: &mut Consensus) {
+    /// With `awaits_repair` it keeps the entries that may follow the leader's next snapshot.
+    pub fn compact_log(&self, consensus: &mut Consensus, awaits_repair: bool) {
         let log = &mut consensus.raft.r.raft_log;
         let max_index =
             (log.applied.min(log.persisted)).min(self.requested_index.unwrap_or(u64::MAX));
-        log.store.compact(self.unneeded_index, max_index);
+        log.store.compact(
+            if awaits_repair {
+                0
+            } else {
+                self.unneeded_index
+            },
+            max_index,
+        );
     }
 
     /// Joins the node's snapshot queue if a follower needs a snapshot.
@@ -66,16 +71,20 @@ impl Snapshotter {
         self.requested_index = Some(request_applied_state(context, consensus).index);
     }
 
-    /// Sends `data` to the `followers` that need it, and starts a checkpoint if one is due.
+    /// Sends `state`, whose blobs are durable, to the `followers` that need it, and starts a checkpoint
+    /// if one is due. Without it, both are left to a later request.
     pub fn provide_snapshot(
         &mut self,
         context: &mut Context,
         consensus: &mut Consensus,
         followers: Option<&mut Followers>,
         request: &SnapshotRequest,
-        data: Bytes,
+        state: Option<Snapshot>,
     ) {
         self.requested_index = None;
+        let Some(state) = state else {
+            return;
+        };
         if request.replica != consensus.get_id()
             || request.id.index < consensus.raft.store().get_base_index()
         {
@@ -84,22 +93,16 @@ impl Snapshotter {
             }
             return;
         }
-        consensus.raft.mut_store().snapshot_bytes = data.len();
+        consensus.raft.mut_store().record_snapshot(&state);
         let LogId { term, index } = request.id;
         let snapshot = GroupSnapshot {
             term,
             index,
             header: encode_value(&request.membership),
-            state: data.into(),
+            state,
         };
-        if snapshot.state.data.len() > MAX_SNAPSHOT_BYTES {
-            tracing::error!(
-                group = consensus.group.0,
-                size_bytes = snapshot.state.data.len(),
-                "the snapshot exceeds {MAX_SNAPSHOT_BYTES} bytes, so no follower can receive it"
-            );
-        } else if let Some(followers) = followers {
-            send_snapshot(context, consensus, followers, request, &snapshot);
+        if let Some(followers) = followers {
+            followers.send_snapshot(context, consensus, &request.membership, &snapshot);
         }
         if std::mem::take(&mut self.needs_checkpoint) {
             let tail = list_stored_entries(consensus, index);
@@ -133,28 +136,4 @@ fn list_stored_entries(consensus: &Consensus, index: u64) -> Vec<LogEntry> {
         data: entry.data.clone(),
     });
     entries.collect()
-}
-
-fn send_snapshot(
-    context: &mut Context,
-    consensus: &mut Consensus,
-    followers: &mut Followers,
-    request: &SnapshotRequest,
-    snapshot: &GroupSnapshot,
-) {
-    let outgoing = build_snapshot(request.id, &request.membership, snapshot.state.data.clone());
-    consensus.raft.mut_store().outgoing_snapshot = Some(outgoing);
-    let message_count = consensus.raft.msgs.len();
-    followers.send_snapshot(context, consensus, |replica| {
-        request.membership.contains(replica)
-    });
-    for message in &mut consensus.raft.msgs[message_count..] {
-        message.context = snapshot.header.clone();
-    }
-    consensus.raft.mut_store().outgoing_snapshot = None;
-    if snapshot.state.data.len() > context.config.max_whole_snapshot_bytes {
-        for message in consensus.raft.msgs.split_off(message_count) {
-            followers.start_chunked_transfer(context, consensus, message);
-        }
-    }
 }

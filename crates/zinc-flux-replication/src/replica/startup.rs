@@ -2,18 +2,17 @@
 //!
 //! Invariant: only this node mints its replica IDs, and a replica whose ID is not new rejoins.
 
-use bytes::Bytes;
 use zinc_flux_storage::{GroupSnapshot, LogEntry};
 
 use super::consensus::{Consensus, deliver_entry};
 use super::rejoin::Rejoin;
-use super::writer::{LogWriter, install_snapshot};
+use super::writer::{LogWriter, deliver_state, install_snapshot};
 use crate::context::Context;
 use crate::disk::Vote;
 use crate::log::MemoryLog;
 use crate::membership::{Member, Membership};
 use crate::message::{build_entry, decode_membership, is_membership_entry};
-use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
+use crate::{GroupId, LoadedSnapshot, LogId, MessageError, NodeId, ReplicaId};
 
 /// The position of a group's initial snapshot.
 const INITIAL_LOG_ID: LogId = LogId { term: 1, index: 1 };
@@ -46,12 +45,12 @@ impl InitialState {
         }
     }
 
-    /// Creates the only voter of a new group, whose state is `data`.
+    /// Creates the only voter of a new group, whose state is `snapshot`.
     pub fn create_first(
         context: &mut Context,
         group: GroupId,
         min_term: u64,
-        data: Bytes,
+        snapshot: LoadedSnapshot,
         nodes: &[NodeId],
     ) -> Self {
         let id = LogId {
@@ -62,9 +61,9 @@ impl InitialState {
         let node = context.config.node_id;
         let membership = Membership::with_single_voter(id, Member { replica, node }, nodes);
         let vote = Vote::new(replica, id.term);
-        let log = MemoryLog::new(id, data.len());
+        let log = MemoryLog::new(id, &snapshot.stored);
         let mut consensus = Consensus::new(group, vote, log, membership, id.index);
-        install_snapshot(context, &mut consensus, id, data);
+        install_snapshot(context, &mut consensus, id, snapshot);
         Self::write_new(context, consensus)
     }
 
@@ -88,17 +87,14 @@ impl InitialState {
         context: &mut Context,
         group: GroupId,
         vote: Vote,
-        snapshot: GroupSnapshot,
+        (snapshot, loaded): (GroupSnapshot, LoadedSnapshot),
         entries: Vec<LogEntry>,
         commit_index: u64,
     ) -> Result<Self, MessageError> {
         let mut membership = decode_membership(&snapshot.header)?;
-        let GroupSnapshot {
-            term, index, state, ..
-        } = snapshot;
-        let data = state.data;
-        let mut log = MemoryLog::new(LogId { term, index }, data.len());
-        (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
+        let GroupSnapshot { term, index, .. } = snapshot;
+        let mut log = MemoryLog::new(LogId { term, index }, &loaded.stored);
+        deliver_state(context, group, index, loaded);
         let mut applied_index = index;
         for stored in entries {
             let id = LogId {

@@ -6,7 +6,6 @@
 //! Most syncs enable nothing but held messages, so they do not visit the replica. It observes them
 //! before its next input instead, and asks to be advanced only while its progress depends on one.
 
-use bytes::Bytes;
 use raft::StateRole;
 use smallvec::SmallVec;
 use zinc_flux_storage::GroupSnapshot;
@@ -16,7 +15,7 @@ use crate::context::Context;
 use crate::disk::{GroupMetadata, Vote};
 use crate::log::MemoryLog;
 use crate::message::encode_value;
-use crate::{GroupEvent, GroupId, LogId};
+use crate::{GroupEvent, GroupId, LoadedSnapshot, LogId};
 
 /// The state of a replica's log after its last write to `batch`.
 struct LogWrite {
@@ -72,7 +71,36 @@ impl LogWriter {
     }
 
     pub fn write_changes(&mut self, context: &mut Context, consensus: &mut Consensus) {
-        let snapshot_index = write_received_snapshot(context, consensus);
+        self.write_changes_after(context, consensus, None);
+    }
+
+    /// Writes the snapshot that `raft` has just accepted, whose contents are `snapshot`.
+    pub fn write_received_snapshot(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        snapshot: LoadedSnapshot,
+    ) {
+        let metadata =
+            (consensus.raft.snap().expect("raft has accepted a snapshot")).get_metadata();
+        let id = LogId {
+            term: metadata.term,
+            index: metadata.index,
+        };
+        consensus.raft.raft_log.stable_snap(id.index);
+        consensus.raft.raft_log.applied = id.index;
+        install_snapshot(context, consensus, id, snapshot);
+        context.counters.installed_snapshot_count += 1;
+        self.write_changes_after(context, consensus, Some(id.index));
+    }
+
+    /// `snapshot_index` is that of a snapshot which has just entered the open batch.
+    fn write_changes_after(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        snapshot_index: Option<u64>,
+    ) {
         if !consensus.is_initialized() {
             return;
         }
@@ -184,36 +212,35 @@ fn write_entries(context: &mut Context, consensus: &mut Consensus) -> bool {
     true
 }
 
-/// Writes the snapshot that `raft` has accepted, if any, and returns its index.
-fn write_received_snapshot(context: &mut Context, consensus: &mut Consensus) -> Option<u64> {
-    let snapshot = consensus.raft.snap()?;
-    let id = LogId {
-        term: snapshot.get_metadata().term,
-        index: snapshot.get_metadata().index,
-    };
-    let data = snapshot.data.clone();
-    consensus.raft.raft_log.stable_snap(id.index);
-    consensus.raft.raft_log.applied = id.index;
-    install_snapshot(context, consensus, id, data);
-    context.counters.installed_snapshot_count += 1;
-    Some(id.index)
-}
-
-/// Replaces the log and the stored and delivered state by `data`, with the current membership.
+/// Replaces the log and the stored and delivered state by `snapshot`, with the current membership.
 pub(super) fn install_snapshot(
     context: &mut Context,
     consensus: &mut Consensus,
     id: LogId,
-    data: Bytes,
+    mut snapshot: LoadedSnapshot,
 ) {
-    *consensus.raft.mut_store() = MemoryLog::new(id, data.len());
+    *consensus.raft.mut_store() = MemoryLog::new(id, &snapshot.stored);
     let (group, LogId { term, index }) = (consensus.group, id);
-    let snapshot = GroupSnapshot {
+    let stored = GroupSnapshot {
         term,
         index,
         header: encode_value(&consensus.membership),
-        state: data.clone().into(),
+        state: std::mem::take(&mut snapshot.stored),
     };
-    context.disk.write_snapshot(group, snapshot);
-    (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
+    context.disk.write_snapshot(group, stored);
+    deliver_state(context, group, index, snapshot);
+}
+
+pub(super) fn deliver_state(
+    context: &mut Context,
+    group: GroupId,
+    index: u64,
+    snapshot: LoadedSnapshot,
+) {
+    context.events.push_back(GroupEvent::StateLoaded {
+        group,
+        index,
+        data: snapshot.data,
+        decoded: snapshot.decoded,
+    });
 }

@@ -10,16 +10,20 @@ mod periodic;
 mod replica_set;
 mod role_digests;
 mod schedule;
+mod store_jobs;
 mod sweeps;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_blob::BlobError;
 use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
 
 pub use self::operations::GroupError;
 use self::periodic::PeriodicChecks;
 use self::replica_set::ReplicaSet;
+use self::store_jobs::StoreMaintenance;
 use self::sweeps::Sweeps;
 use crate::context::Context;
 use crate::disk::{Disk, GroupMetadata, Vote};
@@ -27,7 +31,8 @@ use crate::frame_phase::FramePhase;
 use crate::peers::Peers;
 use crate::replica::{InitialState, Replica};
 use crate::{
-    GroupEvent, GroupId, MessageError, NodeId, Outbox, ReplicationConfig, ReplicationCounters,
+    GroupEvent, GroupId, LoadedSnapshot, MessageError, NodeId, Outbox, ReplicationConfig,
+    ReplicationCounters,
 };
 
 /// The key of the node value that holds the peers' incarnations. Callers use other keys.
@@ -41,6 +46,9 @@ pub enum RecoveryError {
     /// The state of one group.
     #[error("the stored state of group {0} cannot be decoded: {1}")]
     Group(GroupId, MessageError),
+    /// A blob of one group, which no other replica can replace.
+    #[error("the stored state of group {0} is unreadable: {1}")]
+    Blob(GroupId, BlobError),
     /// The incarnations of the peers.
     #[error("the stored peer incarnations cannot be decoded: {0}")]
     Incarnations(#[from] postcard::Error),
@@ -66,6 +74,7 @@ pub struct Replication {
     /// Leaders that have left the snapshot queue and are not finished.
     snapshot_senders: Vec<GroupId>,
     periodic_checks: PeriodicChecks,
+    store_maintenance: StoreMaintenance,
     sweeps: Sweeps,
     is_superseded: bool,
     is_frozen: bool,
@@ -101,6 +110,7 @@ impl Replication {
             tombstones: Default::default(),
             timers: Default::default(),
             snapshot_queue: Default::default(),
+            store_tasks: Default::default(),
             events: Default::default(),
             counters: Default::default(),
         };
@@ -115,24 +125,58 @@ impl Replication {
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
+            store_maintenance: StoreMaintenance::new(now),
             periodic_checks: PeriodicChecks::default(),
             sweeps: Sweeps::default(),
             is_superseded: false,
             is_frozen: false,
             is_deleted: Box::new(|_, _| false),
         };
-        for (key, stored) in recovered.groups {
-            replication
-                .restore_group(GroupId(key), stored)
-                .map_err(|error| RecoveryError::Group(GroupId(key), error))?;
-        }
+        replication.restore_groups(recovered.groups)?;
         Ok(replication)
+    }
+
+    fn restore_groups(
+        &mut self,
+        groups: BTreeMap<u32, RecoveredGroup>,
+    ) -> Result<(), RecoveryError> {
+        let snapshots = groups.iter().map(|(&key, stored)| {
+            let state = stored
+                .snapshot
+                .as_ref()
+                .map(|snapshot| snapshot.state.clone());
+            (GroupId(key), state.unwrap_or_default())
+        });
+        let (store, config) = (self.get_blob_store().clone(), &self.context.config);
+        let results = LoadedSnapshot::load_all(&store, config.decode_state, snapshots.collect());
+        for ((key, mut stored), result) in groups.into_iter().zip(results) {
+            let group = GroupId(key);
+            let loaded = match result {
+                Ok(loaded) => loaded,
+                Err(error) => {
+                    let mut blobs = (stored.snapshot.take().into_iter())
+                        .flat_map(|snapshot| snapshot.state.blobs);
+                    if self.context.config.is_one_node_world
+                        || !blobs.any(|blob| store.is_damaged(&blob))
+                    {
+                        return Err(RecoveryError::Blob(group, error));
+                    }
+                    tracing::warn!(group = key, %error, "the replica is replaced, because its state is damaged");
+                    self.context.disk.wal.clear_log(key);
+                    Bytes::new().into()
+                }
+            };
+            (self.restore_group(group, stored, loaded))
+                .map_err(|error| RecoveryError::Group(group, error))?;
+        }
+        Ok(())
     }
 
     fn restore_group(
         &mut self,
         group: GroupId,
         stored: RecoveredGroup,
+        loaded: LoadedSnapshot,
     ) -> Result<(), MessageError> {
         let metadata = stored
             .metadata
@@ -155,7 +199,7 @@ impl Replication {
                     &mut self.context,
                     group,
                     vote,
-                    snapshot,
+                    (snapshot, loaded),
                     stored.entries,
                     stored.commit_index,
                 )?;

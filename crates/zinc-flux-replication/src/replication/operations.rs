@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
 use crate::{
-    DemotionDelays, GroupId, GroupSet, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route,
-    SnapshotRequest,
+    DemotionDelays, GroupId, GroupSet, GroupStatus, LoadedSnapshot, LogId, MAX_PAYLOAD_BYTES,
+    NodeId, Route,
 };
 
 /// A refused operation on a group. It changed nothing.
@@ -53,7 +53,7 @@ fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
 }
 
 impl Replication {
-    fn modify_replica(
+    pub(super) fn modify_replica(
         &mut self,
         group: GroupId,
     ) -> Result<(&mut Replica, &mut Context), GroupError> {
@@ -124,10 +124,13 @@ impl Replication {
         &mut self,
         group: GroupId,
         term: u64,
-        snapshot: Bytes,
+        snapshot: impl Into<LoadedSnapshot>,
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
-        check_size(&snapshot)?;
+        let snapshot = snapshot.into();
+        if snapshot.stored.blobs.is_empty() {
+            check_size(&snapshot.stored.data)?;
+        }
         check_nodes(nodes)?;
         let replica = self.groups.replicas.get(&group);
         let old_term = (replica.map(|replica| replica.get_membership().id.term))
@@ -271,13 +274,6 @@ impl Replication {
     pub fn set_host_ready(&mut self, group: GroupId, is_ready: bool) {
         if let Some(replica) = self.groups.mark_dirty(group) {
             replica.set_host_ready(is_ready);
-        }
-    }
-
-    /// Answers a `SnapshotRequested` event with the state as of that event. It may be called later.
-    pub fn provide_snapshot(&mut self, request: SnapshotRequest, data: Bytes) {
-        if let Ok((replica, context)) = self.modify_replica(request.group) {
-            replica.provide_snapshot(context, &request, data);
         }
     }
 

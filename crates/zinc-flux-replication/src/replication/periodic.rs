@@ -88,11 +88,11 @@ impl Replication {
         shrink_queue(&mut context.events);
         let start_time = now.saturating_sub(IDLE_CHECK_INTERVAL);
         for group in self.groups.incomplete_groups.clone().iter() {
-            if let Some(replica) = self.groups.mark_dirty(group) {
-                replica.drop_stalled_snapshot(context);
-                if replica.check_idle(context, start_time) && !replica.is_initialized() {
-                    self.groups.remove(group);
-                }
+            if let Some(replica) = self.groups.mark_dirty(group)
+                && replica.check_idle(context, start_time)
+                && !replica.is_initialized()
+            {
+                self.groups.remove(group);
             }
         }
         if !context.peers.get_announced_allowance(now).is_zero() {

@@ -28,6 +28,7 @@ impl Replication {
         self.advance_dirty_replicas();
         (self.lazy_sender, self.context.disk.has_lazy_entries) = (None, false);
         self.run_periodic_checks();
+        self.maintain_store();
         self.advance_sweeps();
         self.advance_dirty_replicas();
         self.flush_lazy_followers();

@@ -20,6 +20,7 @@ pub struct Machine {
     pub process: Option<Process>,
     pub disk: SimulatedFileSystem,
     pub max_sync_ms: u32,
+    pub max_job_ms: u32,
     /// A bit mask of the machines that this one cannot send to.
     pub blocked_receivers: u32,
     /// The rate at which each other machine's messages arrive, if it is limited.
@@ -53,6 +54,20 @@ impl Cluster {
         lazy_follower_delay: Duration,
     ) -> Self {
         let mut cluster = Self::start_creation(seed, node_count, group_count, lazy_follower_delay);
+        cluster.wait_until(Self::is_healthy);
+        cluster
+    }
+
+    /// Like `start`, with `blob_count` blobs in each snapshot.
+    pub fn start_with_blobs(
+        seed: u64,
+        node_count: u32,
+        group_count: u32,
+        config: ReplicationConfig,
+        blob_count: u64,
+    ) -> Self {
+        let mut cluster = Self::create_groups(seed, node_count, group_count, config);
+        cluster.checker.blob_count = blob_count;
         cluster.wait_until(Self::is_healthy);
         cluster
     }
@@ -312,8 +327,18 @@ impl Cluster {
                 }
             }
         }
+        for (_, job) in process
+            .jobs
+            .extract_if(.., |(end_time, _)| *end_time <= self.now)
+        {
+            process.replication.finish_store_job(self.now, job);
+        }
         if process.replication.get_next_timeout() <= self.now {
             process.run(self.now, &mut self.checker);
+        }
+        while let Some(job) = process.replication.poll_store_job() {
+            let max_job_ms = self.get_machine(node).max_job_ms;
+            (process.jobs).push((self.now + STEP * self.random.u32(..=max_job_ms), job));
         }
         if let Some(batch) = process.replication.take_write_batch(self.now) {
             let max_sync_ms = self.get_machine(node).max_sync_ms;

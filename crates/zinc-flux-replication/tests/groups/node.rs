@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_replication::{GroupEvent, GroupId, NodeId, Replication, ReplicationConfig};
+use zinc_flux_blob::{Blob, Snapshot};
+use zinc_flux_replication::{
+    DecodedState, GroupEvent, GroupId, NodeId, Replication, ReplicationConfig, StoreJob,
+};
 use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
 
 /// Asserts that replicas agree on every state and that each term has one leader.
@@ -16,6 +19,8 @@ pub struct Checker {
     pub read_count: u64,
     /// What each snapshot holds after the state.
     pub snapshot_padding: Vec<u8>,
+    /// The number of blobs in each snapshot. The first two change with the state.
+    pub blob_count: u64,
 }
 
 impl Checker {
@@ -56,12 +61,31 @@ fn decode_integer(data: &[u8]) -> u64 {
     u64::from_le_bytes(data.try_into().unwrap())
 }
 
+pub const BLOB_BYTES: usize = 3000;
+
+fn generate_blob(group: GroupId, state: State, number: u64) -> Blob {
+    let version = if number < 2 { state.hash } else { 0 };
+    let mut contents = vec![0; BLOB_BYTES];
+    fastrand::Rng::with_seed(version ^ (u64::from(group.0) << 32 | number)).fill(&mut contents);
+    Blob::new(contents.into())
+}
+
+/// Reads the first blob, like a state machine that keeps only a part of its state in memory.
+fn decode_state(_: GroupId, snapshot: &Snapshot) -> Option<DecodedState> {
+    let first_contents = snapshot.blobs.first()?.read().ok();
+    Some(Box::new((snapshot.clone(), first_contents)))
+}
+
 pub struct Process {
     pub replication: Replication,
     pub writer: WalWriter,
     /// The batch being synced, and the time at which the sync ends.
     pub sync: Option<(Duration, WriteBatch)>,
     pub is_superseded: bool,
+    /// The running jobs, each with the time at which it ends.
+    pub jobs: Vec<(Duration, StoreJob)>,
+    /// The blobs of each state that never change.
+    pub constant_blobs: BTreeMap<GroupId, Vec<Blob>>,
     node_id: NodeId,
     states: BTreeMap<GroupId, State>,
 }
@@ -72,16 +96,24 @@ impl Process {
         let storage_config = StorageConfig {
             wal_max_bytes: 256 << 10,
             min_segment_bytes: 64 << 10,
+            max_pack_bytes: 20_000,
+            min_garbage_bytes: 10_000,
             ..StorageConfig::new(1, node_id.0)
         };
         let (wal, writer, recovered) =
             zinc_flux_storage::open(Arc::new(disk.clone()), storage_config).unwrap();
+        let config = ReplicationConfig {
+            decode_state,
+            ..config
+        };
         let replication = Replication::new(config, wal, recovered, now).unwrap();
         Self {
             replication,
             writer,
             sync: None,
             is_superseded: false,
+            jobs: Vec::new(),
+            constant_blobs: BTreeMap::new(),
             node_id,
             states: BTreeMap::new(),
         }
@@ -101,7 +133,17 @@ impl Process {
 
     fn handle_event(&mut self, event: GroupEvent, checker: &mut Checker) {
         match event {
-            GroupEvent::StateLoaded { group, index, data } => {
+            GroupEvent::StateLoaded {
+                group,
+                index,
+                data,
+                decoded,
+            } => {
+                let (Snapshot { data, mut blobs }, first_contents): (_, Option<Bytes>) =
+                    match decoded {
+                        Some(decoded) => *decoded.downcast().unwrap(),
+                        None => (data.into(), None),
+                    };
                 assert!(index == 1 || data[16..] == checker.snapshot_padding);
                 self.states.insert(
                     group,
@@ -110,7 +152,14 @@ impl Process {
                         hash: decode_integer(&data[8..16]),
                     },
                 );
-                checker.check_state(group, self.states[&group]);
+                let state = self.states[&group];
+                checker.check_state(group, state);
+                for (number, blob) in (0..).zip(&blobs) {
+                    assert_eq!(*blob, generate_blob(group, state, number));
+                }
+                assert_eq!(first_contents.map(Blob::new).as_ref(), blobs.first());
+                self.constant_blobs
+                    .insert(group, blobs.split_off(blobs.len().min(2)));
             }
             GroupEvent::Committed { group, id, data } => {
                 let state = self.states.get_mut(&group).unwrap();
@@ -158,9 +207,20 @@ impl Process {
                 let data = [state.as_flattened(), &checker.snapshot_padding]
                     .concat()
                     .into();
-                self.replication.provide_snapshot(request, data);
+                let generate_blob =
+                    |number| generate_blob(request.group, State { index, hash }, number);
+                let constant_blobs = self.constant_blobs.get_mut(&request.group).unwrap();
+                constant_blobs.extend(
+                    (2 + constant_blobs.len() as u64..checker.blob_count).map(generate_blob),
+                );
+                let changed_blobs = (0..checker.blob_count.min(2)).map(generate_blob);
+                let blobs = changed_blobs.chain(constant_blobs.clone()).collect();
+                (self.replication).provide_snapshot(request, Snapshot { data, blobs });
             }
-            GroupEvent::ReplicaRemoved { group } => assert!(self.states.remove(&group).is_some()),
+            GroupEvent::ReplicaRemoved { group } => {
+                assert!(self.states.remove(&group).is_some());
+                self.constant_blobs.remove(&group);
+            }
             GroupEvent::IdentitySuperseded { .. } => self.is_superseded = true,
             GroupEvent::LeadershipLost { .. } | GroupEvent::RouteChanged { .. } => {}
         }

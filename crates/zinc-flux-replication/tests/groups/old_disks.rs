@@ -34,7 +34,7 @@ fn only_voter_of_a_growing_group_restarts_on_an_old_disk() {
         let replication = cluster.get_replication(NODES[0]);
         if (replication.get_group_status(GROUP)).is_some_and(|status| status.awaits_creation) {
             assert!(!replication.is_leader(GROUP));
-            let (term, snapshot) = (1024, vec![0; 16].into());
+            let (term, snapshot) = (1024, bytes::Bytes::from(vec![0; 16]));
             (replication.supersede_group(GROUP, term, snapshot, &NODES[..3])).unwrap();
             cluster.checker = Default::default();
         }

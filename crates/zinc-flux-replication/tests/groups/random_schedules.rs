@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zinc_flux_replication::{
-    DemotionDelays, GroupError, NodeId, RejoinStatus, ReplicationCounters,
+    DemotionDelays, GroupError, NodeId, RejoinStatus, ReplicationConfig, ReplicationCounters,
 };
 use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
 
@@ -141,6 +141,7 @@ impl Schedule {
         self.cluster.start_node(node);
         let machine = self.cluster.get_machine(node);
         (machine.blocked_receivers, machine.max_sync_ms) = (0, 3);
+        machine.max_job_ms = machine.max_job_ms.min(3);
     }
 
     /// Ends all faults and checks liveness. Only a lost replica may need an operator.
@@ -165,6 +166,10 @@ impl Schedule {
         }
         cluster.wait_until(Cluster::is_healthy);
         cluster.wait_for_commits(1);
+        if cluster.checker.blob_count > 0 {
+            // Damage that nothing has read would otherwise be a second fault later.
+            cluster.wait_for_readable_blobs();
+        }
     }
 }
 
@@ -224,6 +229,39 @@ fn keeps_every_committed_entry_and_recovers() {
             .iter()
             .any(|counters| counters.installed_snapshot_count > 0)
     );
+}
+
+#[test]
+fn keeps_every_committed_entry_and_blob_when_pack_files_are_damaged() {
+    let (mut repair_count, mut received_bytes) = (0, 0);
+    for seed in list_seeds() {
+        println!("seed {seed}");
+        let config = ReplicationConfig {
+            max_whole_snapshot_bytes: 8000,
+            ..ReplicationConfig::new(NodeId(0), 0)
+        };
+        let mut schedule = Schedule::new(Cluster::start_with_blobs(seed, NODE_COUNT, 2, config, 8));
+        for _ in 0..ACTION_COUNT {
+            schedule.run_action();
+            let cluster = &mut schedule.cluster;
+            let node = NodeId(cluster.random.u32(..NODE_COUNT));
+            cluster.get_machine(node).max_job_ms = 1024 >> cluster.random.u8(2..12);
+            if cluster.random.u8(..8) == 0 && *schedule.faulty_node.get_or_insert(node) == node {
+                cluster.damage_pack(node);
+                if cluster.random.bool() {
+                    cluster.read_blobs(node);
+                }
+            }
+            if schedule.faulty_node.is_some() && cluster.random.u8(..8) == 0 {
+                schedule.repair();
+                repair_count +=
+                    (schedule.cluster).sum_counter(|counters| counters.repaired_replica_count);
+            }
+        }
+        schedule.repair();
+        received_bytes += (schedule.cluster).sum_counter(|counters| counters.received_blob_bytes);
+    }
+    assert!(repair_count > 0 && received_bytes > 0);
 }
 
 #[test]

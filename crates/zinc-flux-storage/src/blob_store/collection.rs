@@ -22,6 +22,7 @@ struct Candidate {
     number: u64,
     live_bytes: u64,
     total_bytes: u64,
+    has_damaged_index: bool,
 }
 
 impl BlobStore {
@@ -95,11 +96,17 @@ impl BlobStore {
                 number: entry.pack.number,
                 live_bytes: entry.pack.get_live_bytes(),
                 total_bytes: entry.pack.total_bytes,
+                has_damaged_index: entry.has_damaged_index,
             }));
         let (max_pack_bytes, min_garbage_bytes) =
             (self.shared.max_pack_bytes, self.shared.min_garbage_bytes);
         let live_bytes: u64 = candidates.iter().map(|pack| pack.live_bytes).sum();
         let total_bytes: u64 = candidates.iter().map(|pack| pack.total_bytes).sum();
+        let damaged_packs = candidates.iter().filter(|pack| pack.has_damaged_index);
+        let blobs = self.list_live_blobs(damaged_packs, 1);
+        if !blobs.is_empty() {
+            return blobs;
+        }
         let min_pack_count = if total_bytes > live_bytes + live_bytes / 2 + min_garbage_bytes {
             candidates.retain(|pack| 3 * pack.live_bytes < 2 * pack.total_bytes);
             candidates.sort_by_key(|pack| (pack.live_bytes << 16) / pack.total_bytes);
@@ -113,9 +120,18 @@ impl BlobStore {
             candidates.truncate(candidates.len() / 2);
             2
         };
+        self.list_live_blobs(candidates.iter(), min_pack_count)
+    }
+
+    /// Returns the blobs of the first `candidates` that fill a pack, unless those are fewer than `min_pack_count`.
+    fn list_live_blobs<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Candidate>,
+        min_pack_count: usize,
+    ) -> Vec<Arc<StoredBlob>> {
         let (mut selected_packs, mut selected_bytes) = (Vec::new(), 0);
         for candidate in candidates {
-            if selected_bytes >= max_pack_bytes {
+            if selected_bytes >= self.shared.max_pack_bytes {
                 break;
             }
             let entries = self.lock_index().packs[&candidate.number].blobs.clone();

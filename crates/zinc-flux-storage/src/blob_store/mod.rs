@@ -66,6 +66,8 @@ struct PackEntry {
     pack: Arc<Pack>,
     /// Includes blobs that have been dropped or have moved to another pack.
     blobs: Vec<(BlobReference, Weak<StoredBlob>)>,
+    /// Whether the next start would not find the blobs, so that a compaction must move them.
+    has_damaged_index: bool,
 }
 
 #[derive(Default)]
@@ -73,6 +75,8 @@ struct StoreIndex {
     blobs: FxHashMap<BlobReference, Weak<StoredBlob>>,
     packs: BTreeMap<u64, PackEntry>,
     next_pack_number: u64,
+    /// The lowest number of a pack that the current round of verifications has not read.
+    unverified_pack_number: u64,
     open_file_count: usize,
     written_bytes: u64,
     /// The blobs that were in the files at the start.
@@ -195,6 +199,7 @@ impl BlobStore {
         };
         let blobs = Vec::from_iter(pack_index.entries.iter().map(add_blob));
         let entry = PackEntry {
+            has_damaged_index: false,
             pack,
             blobs: Vec::from_iter(
                 (blobs.iter()).map(|blob| (blob.reference, Arc::downgrade(blob))),
@@ -227,13 +232,9 @@ impl BlobStore {
         let file_system = &*self.shared.file_system;
         let mut writer =
             PackWriter::create(file_system, number, self.device_sector_bytes, references)?;
-        for (index, reference) in references.iter().enumerate() {
-            let size_bytes = reference.size_bytes as usize;
-            for start in (0..size_bytes).step_by(COPY_BYTES) {
-                writer.append_bytes(&read_range(
-                    index,
-                    start..size_bytes.min(start + COPY_BYTES),
-                )?)?;
+        for (index, &reference) in references.iter().enumerate() {
+            for range in split_blob(reference) {
+                writer.append_bytes(&read_range(index, range)?)?;
             }
         }
         let (pack_index, file_bytes) = writer.finish()?;
@@ -258,13 +259,15 @@ impl BlobStore {
     }
 
     /// Makes `blobs` durable and frees their memory. It writes only those that the store lacks or has
-    /// found damaged, and returns their size.
+    /// found damaged, and returns their size. A damaged one that is not in memory stays damaged.
     pub fn write_blobs(&self, blobs: &[Blob]) -> Result<u64, BlobWriteError> {
         let (mut missing_blobs, mut duplicates) = (Vec::new(), Vec::new());
         let mut missing_references = FxHashSet::default();
         for blob in blobs {
             match self.find_stored_blob(blob.get_reference()) {
-                Some(stored) if !stored.is_damaged() => blob.set_source(stored),
+                Some(stored) if !stored.is_damaged() || blob.get_resident().is_none() => {
+                    blob.set_source(stored)
+                }
                 _ if missing_references.insert(blob.get_reference()) => missing_blobs.push(blob),
                 _ => duplicates.push(blob),
             }
@@ -302,6 +305,36 @@ impl BlobStore {
         references.collect()
     }
 
+    /// Reads the index and the live blobs of the next pack in turn, so that any damage becomes known.
+    pub fn verify_next_pack(&self) {
+        let mut index = self.lock_index();
+        let mut entries = (index.packs.range(index.unverified_pack_number..)).chain(&index.packs);
+        let Some((number, blobs)) = entries
+            .next()
+            .map(|(&number, entry)| (number, entry.blobs.clone()))
+        else {
+            return;
+        };
+        index.unverified_pack_number = number + 1;
+        drop(index);
+        let file = self
+            .shared
+            .file_system
+            .open_reader(&format_pack_name(number));
+        if (file.and_then(|file| PackIndex::read(&*file)))
+            .is_err_and(|error| !is_process_error(&error))
+            && let Some(entry) = self.lock_index().packs.get_mut(&number)
+        {
+            entry.has_damaged_index = true;
+            (self.shared.signals.needs_collection).store(true, Ordering::Release);
+        }
+        for blob in blobs.iter().filter_map(|(_, blob)| blob.upgrade()) {
+            // A failed read marks the blob.
+            let _ = split_blob(blob.reference)
+                .try_for_each(|range| blob.read_stored_range(range).map(drop));
+        }
+    }
+
     /// Gives up the blobs that were in the files at the start and have no other handle. Until then, a
     /// replica that lost its snapshot or was receiving one need not fetch them again.
     pub fn release_recovered_blobs(&self) {
@@ -327,6 +360,13 @@ impl BlobStore {
             damaged_blob_count: self.get_damaged_blob_count(),
         }
     }
+}
+
+/// Iterates over the ranges in which a blob is copied.
+fn split_blob(reference: BlobReference) -> impl Iterator<Item = Range<usize>> {
+    let size_bytes = reference.size_bytes as usize;
+    ((0..size_bytes).step_by(COPY_BYTES))
+        .map(move |start| start..size_bytes.min(start + COPY_BYTES))
 }
 
 /// Returns the blobs of the pack file `contents` that pass their checksums, so that fuzzers reach its decoder.

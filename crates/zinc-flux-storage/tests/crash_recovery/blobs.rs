@@ -309,3 +309,34 @@ fn space_and_write_amplification_are_bounded() {
     store.collect_garbage().unwrap();
     assert_eq!(list_packs(&disk), [""; 0]);
 }
+
+#[test]
+fn a_pack_whose_index_is_damaged_is_rewritten_before_a_start_needs_it() {
+    let disk = SimulatedFileSystem::new();
+    let (mut node, _) = Node::open(disk.clone());
+    let store = node.wal.get_blob_store().clone();
+    // The index fills the first sector, so no blob shares its damage.
+    let blobs =
+        Vec::from_iter((0..300_u32).map(|number| Blob::new(number.to_le_bytes().to_vec().into())));
+    store.write_blobs(&blobs).unwrap();
+    let mut snapshot = create_snapshot(0, 1);
+    snapshot.state.blobs = blobs;
+    node.wal.install_snapshot(0, snapshot);
+    node.sync_batch();
+    disk.flip_file_bit(&list_packs(&disk)[0], 100);
+    store.verify_next_pack();
+    node.sync_batch();
+    node.collect_garbage();
+    drop(node);
+    let (_, recovered) = Node::open(disk);
+    assert_eq!(
+        recovered.groups[&0]
+            .snapshot
+            .as_ref()
+            .unwrap()
+            .state
+            .blobs
+            .len(),
+        300
+    );
+}

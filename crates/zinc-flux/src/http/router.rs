@@ -137,6 +137,7 @@ fn list_upload_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(world::begin_world, world::get_creation_progress))
         .routes(routes!(world::create_region))
+        .routes(routes!(world::upload_region_blobs))
         .routes(routes!(world::begin_restore))
         .routes(routes!(topology::change_topology))
 }

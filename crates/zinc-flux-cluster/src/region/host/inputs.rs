@@ -127,13 +127,23 @@ impl RegionHost {
             return self.receive_commit(context, region, (id, data));
         }
         match (event, self.replicas.mark_dirty(region)) {
-            (GroupEvent::StateLoaded { index, data, .. }, _) => {
-                let state = RegionState::decode_snapshot(&data).map_err(|source| {
-                    FatalError::InvalidSnapshot {
-                        region,
-                        index,
-                        source,
-                    }
+            (
+                GroupEvent::StateLoaded {
+                    index,
+                    data,
+                    decoded,
+                    ..
+                },
+                _,
+            ) => {
+                let result = match decoded {
+                    Some(state) => *state.downcast().expect("a region's state was decoded"),
+                    None => RegionState::decode_snapshot(&data),
+                };
+                let state = result.map_err(|source| FatalError::InvalidSnapshot {
+                    region,
+                    index,
+                    source,
                 })?;
                 self.load_state(context, region, state);
             }
@@ -175,7 +185,7 @@ impl RegionHost {
         (self.large_regions).update_timeouts(context, region, Some(&state));
         if let Some(replica) = self.replicas.mark_dirty(region) {
             replica.discard_history(context);
-            replica.replace_state(state);
+            replica.replace_state(context, &mut self.shared, state);
             return;
         }
         let failures = self.recovered_failures.remove(&region).unwrap_or_default();

@@ -13,12 +13,14 @@ use super::{NodeCondition, OrderedInput, Replica, SharedResources, handle_applie
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::get_group_id;
-use crate::region::apply_jobs::{Loan, ReplicaState};
+use crate::region::apply_jobs::Loan;
 use crate::region::leadership::build_ledger_config;
 use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
 
 /// A backlog needs a job from one byte per this many of `min_state_job_value_count` values.
 const VALUES_PER_BACKLOG_BYTE: usize = 2;
+/// Freeing an account takes about as long as copying this many values.
+const VALUES_PER_ACCOUNT: usize = 64;
 
 pub(super) struct RunningJob {
     id: u64,
@@ -104,8 +106,19 @@ impl Replica {
     }
 
     /// Replaces the state, after [`abandon_jobs`](Self::abandon_jobs).
-    pub fn replace_state(&mut self, state: RegionState) {
-        (self.state, self.is_discarded) = (ReplicaState::new(state), false);
+    pub fn replace_state(
+        &mut self,
+        context: &Context,
+        shared: &mut SharedResources,
+        state: RegionState,
+    ) {
+        let previous_state = std::mem::replace(&mut *self.state, state);
+        self.is_discarded = false;
+        if previous_state.get_accounts().len()
+            >= context.config.min_state_job_value_count / VALUES_PER_ACCOUNT
+        {
+            (shared.state_jobs).start_job(previous_state, StateTask::Drop);
+        }
     }
 
     pub fn release_cut_snapshots(&mut self, last_epoch: u64) {

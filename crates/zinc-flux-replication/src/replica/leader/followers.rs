@@ -3,19 +3,22 @@
 //! Invariant: what an older incarnation of a follower acknowledged never counts towards a commit
 //! once a newer one is accepted, because its disk may have been rolled back.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
+use zinc_flux_storage::GroupSnapshot;
 
+use super::upload::Upload;
 use crate::context::Context;
 use crate::lazy::CommitCheck;
-use crate::membership::{FULL_VOTER_COUNT, Member};
-use crate::message::{ChunkPosition, Readiness, ReplicaMessage};
+use crate::membership::{FULL_VOTER_COUNT, Member, Membership};
+use crate::message::{ChunkId, Readiness, ReplicaMessage, build_snapshot};
 use crate::peers::PeerChange;
-use crate::replica::chunks::ChunkSender;
 use crate::replica::consensus::Consensus;
-use crate::{NodeId, ReplicaId};
+use crate::{GroupId, LogId, NodeId, ReplicaId};
 
 /// The time after which an unacknowledged snapshot is sent again to a follower that responds.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,8 +40,10 @@ struct Follower {
     deferred_index: Option<u64>,
     /// When its snapshot counts as lost, if it answers heartbeats without acknowledging it.
     snapshot_deadline: Duration,
-    /// The part of its snapshot that it has not requested yet.
-    chunk_sender: Option<Box<ChunkSender>>,
+    /// Present while it may download the blobs of its snapshot.
+    upload: Option<Box<Upload>>,
+    /// Whether it has asked for a snapshot, although it may have the log.
+    needs_repair: bool,
     /// The matched index at the last retransmission check, if a reply was outstanding then.
     stalled_index: Option<u64>,
     /// The first of the consecutive retransmission checks at which it was probing.
@@ -52,7 +57,8 @@ impl Follower {
             readiness: Readiness::Lagging,
             deferred_index: None,
             snapshot_deadline: Duration::ZERO,
-            chunk_sender: None,
+            upload: None,
+            needs_repair: false,
             stalled_index: None,
             probing_start_time: None,
         }
@@ -140,6 +146,7 @@ impl Follower {
     fn awaits_reply(&self, consensus: &Consensus) -> bool {
         let progress = consensus.get_progress(self.member.replica);
         progress.state != ProgressState::Replicate
+            || self.upload.is_some()
             || progress.matched + 1 < progress.next_idx
             || progress.committed_index < consensus.membership.id.index
             || self.readiness < Readiness::Following
@@ -356,65 +363,112 @@ impl Followers {
         }
     }
 
-    /// Sends the log's outgoing snapshot to each follower that needs it and satisfies `is_receiver`.
+    /// Makes the next snapshot go to `replica` too, unless it is still downloading one.
+    pub fn request_repair(&mut self, context: &Context, consensus: &Consensus, replica: ReplicaId) {
+        if let Some(follower) = self.find_follower_mut(replica)
+            && (follower.upload.is_none() || context.now >= follower.snapshot_deadline)
+        {
+            follower.needs_repair = true;
+            consensus.raft.store().needs_snapshot.set(true);
+        }
+    }
+
+    /// Sends the manifest of `snapshot` to each follower that needs it and is in its `membership`.
     pub fn send_snapshot(
         &mut self,
         context: &Context,
         consensus: &mut Consensus,
-        is_receiver: impl Fn(ReplicaId) -> bool,
+        membership: &Membership,
+        snapshot: &GroupSnapshot,
     ) {
+        let (term, index, state) = (snapshot.term, snapshot.index, &snapshot.state);
+        let mut outgoing = None;
         for follower in &mut self.followers {
             let replica = follower.member.replica;
-            if consensus.get_progress(replica).next_idx <= consensus.raft.store().get_base_index()
-                && follower.has_pending_entries(consensus)
+            let lacks_log = consensus.get_progress(replica).next_idx
+                <= consensus.raft.store().get_base_index()
+                && follower.has_pending_entries(consensus);
+            if !((std::mem::take(&mut follower.needs_repair) | lacks_log)
                 && follower.accepts_entries(context)
-                && is_receiver(replica)
+                && membership.contains(replica))
             {
-                follower.renew_snapshot_deadline(context);
+                continue;
+            }
+            let (manifest, blobs) = outgoing.get_or_insert_with(|| {
+                let data = state.to_manifest().encode().into();
+                (
+                    build_snapshot(LogId { term, index }, membership, data),
+                    Arc::from(&state.blobs[..]),
+                )
+            });
+            follower.renew_snapshot_deadline(context);
+            follower.upload = (!state.blobs.is_empty())
+                .then(|| Box::new(Upload::new(index, !lacks_log, Arc::clone(blobs))));
+            let message_count = consensus.raft.msgs.len();
+            if lacks_log {
+                consensus.raft.mut_store().outgoing_snapshot = Some(manifest.clone());
                 consensus.raft.send_append(replica.0);
+                consensus.raft.mut_store().outgoing_snapshot = None;
+            } else {
+                // `raft` does not learn of it, so the follower keeps receiving entries.
+                let message = Message {
+                    msg_type: MessageType::MsgSnapshot,
+                    to: replica.0,
+                    term: consensus.raft.term,
+                    snapshot: Some(manifest.clone()).into(),
+                    ..Message::default()
+                };
+                consensus.raft.msgs.push(message);
+            }
+            for message in &mut consensus.raft.msgs[message_count..] {
+                message.context = snapshot.header.clone();
             }
         }
     }
 
-    /// Starts to send `message`, which holds a snapshot, in chunks.
-    pub fn start_chunked_transfer(
+    /// Starts to read `chunks`, unless they are for an abandoned upload.
+    pub fn handle_blob_request(
         &mut self,
         context: &mut Context,
-        consensus: &Consensus,
-        message: Message,
+        group: GroupId,
+        replica: ReplicaId,
+        snapshot_index: u64,
+        chunks: Vec<ChunkId>,
     ) {
-        let replica = ReplicaId(message.to);
-        if let Some(follower) = self.find_follower_mut(replica) {
-            let message = ReplicaMessage::Raft {
-                // Only a leader reads its peers' readiness.
-                readiness: Readiness::ReadyToLead,
-                message: message.into(),
-            };
-            let sender = Box::new(ChunkSender::new(context, &message));
-            follower.chunk_sender = sender.send_chunk(context, consensus, follower.member);
+        if let Some(follower) = self.find_follower_mut(replica)
+            && let Some(upload) = &mut follower.upload
+            && upload.snapshot_index == snapshot_index
+        {
+            if upload.start_read(context, group, follower.member, chunks) {
+                follower.renew_snapshot_deadline(context);
+            } else {
+                follower.upload = None;
+            }
         }
     }
 
-    /// Answers a request for a chunk, unless it is a duplicate or for an abandoned transfer.
-    pub fn send_chunk(
+    /// Sends the result of a read that [`handle_blob_request`](Self::handle_blob_request) started.
+    pub fn send_chunks(
         &mut self,
         context: &mut Context,
         consensus: &Consensus,
-        replica: ReplicaId,
-        position: ChunkPosition,
+        receiver: Member,
+        chunks: Vec<(ChunkId, Bytes)>,
     ) {
-        if let Some(follower) = self.find_follower_mut(replica)
-            && let Some(sender) =
-                (follower.chunk_sender).take_if(|sender| sender.get_next_position() == position)
-        {
-            follower.renew_snapshot_deadline(context);
-            follower.chunk_sender = sender.send_chunk(context, consensus, follower.member);
+        let follower = self.find_follower_mut(receiver.replica);
+        if let Some(upload) = follower.and_then(|follower| follower.upload.as_mut()) {
+            upload.finish_read();
+            for (chunk, data) in chunks {
+                let message = ReplicaMessage::BlobChunk { chunk, data };
+                consensus.send_message(context, 0, receiver, message);
+            }
         }
     }
 
     pub fn has_snapshot_in_flight(&self, context: &Context, consensus: &Consensus) -> bool {
         self.followers.iter().any(|follower| {
-            consensus.get_progress(follower.member.replica).state == ProgressState::Snapshot
+            (consensus.get_progress(follower.member.replica).state == ProgressState::Snapshot
+                || follower.upload.is_some())
                 && context.now < follower.snapshot_deadline
                 && follower.accepts_entries(context)
         })
@@ -450,10 +504,11 @@ impl Followers {
         } else if progress.state == ProgressState::Snapshot
             && context.now >= follower.snapshot_deadline
         {
-            follower.chunk_sender = None;
             progress.snapshot_failure();
             progress.become_probe();
         }
+        let is_installing = progress.state == ProgressState::Snapshot;
+        (follower.upload).take_if(|upload| !upload.is_repair && !is_installing);
     }
 
     pub fn handle_peer_change(
@@ -466,6 +521,7 @@ impl Followers {
         for follower in (self.followers.iter_mut()).filter(|follower| follower.member.node == node)
         {
             let progress = consensus.get_progress_mut(follower.member.replica);
+            (follower.upload).take_if(|_| change == PeerChange::Unreachable);
             match change {
                 PeerChange::Restarted => {
                     *follower = Follower::new(follower.member);
@@ -500,6 +556,7 @@ impl Followers {
     pub fn retransmit(&mut self, context: &Context, consensus: &mut Consensus) {
         for follower in &mut self.followers {
             let Member { replica, node } = follower.member;
+            (follower.upload).take_if(|_| context.now >= follower.snapshot_deadline);
             let stalled_index =
                 (follower.awaits_reply(consensus)).then(|| consensus.get_progress(replica).matched);
             let is_stalled = stalled_index.is_some() && stalled_index == follower.stalled_index;

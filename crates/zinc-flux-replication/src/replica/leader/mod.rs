@@ -6,6 +6,7 @@
 mod followers;
 mod reads;
 mod reconfiguration;
+mod upload;
 
 use std::time::Duration;
 

@@ -167,17 +167,40 @@ fn encode_progress(response: ControlResponse) -> JsonResult<CreationProgress> {
     }))
 }
 
-/// Creates one region from its encoded state, unless it exists.
+/// Creates one region from its encoded state, unless it exists. For a manifest whose blobs are not all
+/// uploaded, it creates nothing and returns the indexes of the missing ones.
 #[utoipa::path(put, path = "/v1/world/creation/regions/{region}",
-    request_body(content_type = "application/octet-stream"), responses((status = NO_CONTENT)))]
+    request_body(content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT), (status = ACCEPTED, body = Vec<u32>)))]
 pub async fn create_region(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
     body: Body,
-) -> ApiResult<NoContent> {
+) -> ApiResult<axum::response::Response> {
+    use axum::response::IntoResponse;
     let request = ControlRequest::CreateRegion {
         region: RegionId(region),
         snapshot: take_buffer(body).await?,
+    };
+    Ok(match session.call_control(request).await? {
+        ControlResponse::MissingBlobs(indexes) => {
+            (axum::http::StatusCode::ACCEPTED, Json(indexes)).into_response()
+        }
+        _ => NoContent.into_response(),
+    })
+}
+
+/// Stores the blobs of a packed snapshot, so that the region's manifest can name them.
+#[utoipa::path(put, path = "/v1/world/creation/regions/{region}/blobs",
+    request_body(content_type = "application/octet-stream"), responses((status = NO_CONTENT)))]
+pub async fn upload_region_blobs(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    body: Body,
+) -> ApiResult<NoContent> {
+    let request = ControlRequest::UploadRegionBlobs {
+        region: RegionId(region),
+        blobs: take_buffer(body).await?,
     };
     session.call_control(request).await.map(|_| NoContent)
 }
