@@ -18,6 +18,7 @@ mod frame_loop;
 mod generator;
 pub mod history;
 mod link_table;
+mod offline_accounts;
 mod plan;
 mod player_operations;
 mod players;

@@ -279,8 +279,16 @@ impl Plan {
         definition
     }
 
-    /// Returns the initial cells of `region`.
+    /// Returns the initial cells and the offline accounts of `region`.
     pub fn build_region_contents(&self, region: RegionId) -> RegionContents {
+        RegionContents {
+            columns: self.build_initial_columns(region),
+            accounts: self.build_offline_accounts(region),
+            ..RegionContents::default()
+        }
+    }
+
+    pub(crate) fn build_initial_columns(&self, region: RegionId) -> Vec<Vec<u64>> {
         let mut rng = create_rng(
             self.workload.run.seed,
             Stream::InitialCells,
@@ -295,10 +303,7 @@ impl Plan {
                     .collect(),
             }
         });
-        RegionContents {
-            columns: columns.collect(),
-            ..RegionContents::default()
-        }
+        columns.collect()
     }
 
     /// Returns the expected transfer rate at the end of warm-up.

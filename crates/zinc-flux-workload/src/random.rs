@@ -18,6 +18,7 @@ pub(crate) enum Stream {
     PlayerRegion,
     SourcePool,
     StealPauses,
+    AccountState,
 }
 
 /// The SplitMix64 finalizer.

@@ -43,7 +43,7 @@ pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()
             )?;
             execute(ControlRequest::CreateRegion {
                 region,
-                snapshot: state.encode_snapshot().into(),
+                snapshot: state.encode_with_blobs()?.pack()?,
             })?;
         }
         let submit_time = Instant::now();

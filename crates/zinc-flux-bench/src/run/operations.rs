@@ -83,6 +83,17 @@ pub fn convert_operation(plan: &Plan, operation: &Operation) -> anyhow::Result<a
             from_account: from_account.0.into(),
             offer: offer.0.into(),
         }),
+        Operation::Put {
+            account,
+            ref key,
+            ref value,
+            expected_version,
+        } => Ok(api::Operation::Put {
+            account: account.map(|account| account.0.into()),
+            key: key.clone(),
+            value: api::StateValue(value.to_vec()),
+            expected_version,
+        }),
         _ => bail!("players do not issue {operation:?}"),
     }
 }

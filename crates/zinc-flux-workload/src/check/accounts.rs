@@ -15,6 +15,7 @@ use super::Correctness;
 use super::cuts::Cut;
 use super::in_flight::UnitsInFlight;
 use crate::history::{CommandObservation, FIRST_PROBE_ACCOUNT, PlayerAction, ReplyOutcome};
+use crate::plan::Plan;
 use crate::random::mix_bits;
 
 /// Above this many unknown effects on one value, only the range of their subset sums is checked.
@@ -146,6 +147,7 @@ impl Accounts {
     /// `is_truncated(first_region)` tells whether a failed host may have lost such commands.
     pub fn check_final_cut(
         self,
+        plan: &Plan,
         cut: &Cut<'_>,
         mut in_flight: UnitsInFlight,
         is_truncated: impl Fn(Option<RegionId>) -> bool,
@@ -171,9 +173,11 @@ impl Accounts {
             }
             result.verified_account_count += 1;
             let is_in_transit = final_states.is_empty() && account.may_be_in_transit(cut);
+            let offline_region = plan.find_offline_region(id);
             let mut is_explained = |excess: Effect| match (excess.0, account.find_shortfall(excess))
             {
                 (_, Some(0)) => true,
+                (Variable::Presence(region), _) if offline_region == Some(region) => true,
                 (Variable::Presence(_), _) => is_in_transit,
                 (Variable::Balance(quantity), Some(units)) => {
                     (is_in_transit || units <= account.get_receivable_units(excess.0))

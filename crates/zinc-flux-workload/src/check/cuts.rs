@@ -23,12 +23,13 @@ pub(super) fn check_cuts<'a>(
 ) -> Option<Cut<'a>> {
     let mut cuts = BTreeMap::<u64, (Cut<'a>, u64)>::new();
     for region in plan.list_regions() {
-        let columns = plan.build_region_contents(region).columns;
+        let columns = plan.build_initial_columns(region);
         let sum_column = |column: &Vec<u64>| column.iter().copied().map(i128::from).sum();
         let initial_totals: Vec<i128> = columns.iter().map(sum_column).collect();
         for observation in &observations[region.0 as usize] {
             let (cut, error_units) = cuts.entry(observation.epoch).or_default();
             cut.insert(region, observation);
+            check_offline_accounts(plan, observation, result);
             *error_units =
                 error_units.saturating_add(check_region(observation, &initial_totals, result));
         }
@@ -66,6 +67,18 @@ pub(super) fn check_sources(cut: &CutObservation, expected_units: u64, result: &
         result.add_finding(format_args!(
             "region {}: the logged sources differ from those of its ticks ({excess:+} units)",
             cut.region
+        ));
+    }
+}
+
+fn check_offline_accounts(plan: &Plan, cut: &CutObservation, result: &mut Correctness) {
+    let (region, count) = (cut.region, cut.offline_account_count);
+    let expected_count = plan.list_offline_accounts(region).count() as u64;
+    if count != expected_count {
+        result.lost_acknowledged_command_count += count.abs_diff(expected_count);
+        result.add_finding(format_args!(
+            "cut {}, region {region}: {count} offline accounts instead of {expected_count}",
+            cut.epoch
         ));
     }
 }

@@ -241,7 +241,7 @@ impl Checker {
             })
         };
         let in_flight = UnitsInFlight::from_cut(&final_cut, self.plan.world.quantities.len());
-        accounts.check_final_cut(&final_cut, in_flight, is_truncated, &mut result);
+        accounts.check_final_cut(&self.plan, &final_cut, in_flight, is_truncated, &mut result);
         result
     }
 }

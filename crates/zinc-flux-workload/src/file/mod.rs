@@ -330,6 +330,12 @@ pub struct Waypoint {
 pub struct PlayerSettings {
     /// Number of players; each owns one account.
     pub player_count: u32,
+    /// Further accounts, which exist from the start and receive payments.
+    #[serde(default)]
+    pub offline_account_count: u32,
+    /// The incompressible state of every account.
+    #[serde(default)]
+    pub state_bytes: u32,
     /// Mean rate of each player's Poisson arrivals.
     pub commands_per_player_per_s: f64,
     /// Exponent of the distribution of players over a cluster's regions by distance rank.

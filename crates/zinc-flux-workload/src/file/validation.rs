@@ -270,6 +270,10 @@ impl Workload {
 
     fn validate_players(&self, players: &PlayerSettings) -> Validation {
         require_within("player_count", players.player_count, 0..=100_000_000)?;
+        let offline_count = players.offline_account_count;
+        require_within("offline_account_count", offline_count, 0..=1_000_000_000)?;
+        let max_state_bytes = zinc_flux_ledger::limits::MAX_STATE_VALUE_BYTES as u32;
+        require_within("state_bytes", players.state_bytes, 0..=max_state_bytes)?;
         require_within(
             "commands_per_player_per_s",
             players.commands_per_player_per_s,

@@ -31,8 +31,10 @@ pub struct CutObservation {
     pub cell_totals: Vec<i128>,
     /// Cells and balances that are negative or, as after a wrapped debit, exceed the world total.
     pub negative_cell_count: u64,
-    /// The resident accounts and their balances.
+    /// The resident accounts and their balances, without the region's offline ones that have none.
     pub accounts: Vec<(AccountId, Vec<i128>)>,
+    /// How many of its offline accounts the region holds.
+    pub offline_account_count: u64,
     /// Sources minus sinks.
     pub net_sources: Vec<i128>,
     /// The units in offers and held messages.
@@ -149,13 +151,20 @@ impl CutObservation {
             cut.cell_totals.push(total);
         }
         for (key, balances) in &line.accounts {
+            let account = parse_integer(key)?;
+            if plan.find_offline_region(account) == Some(cut.region) {
+                cut.offline_account_count += 1;
+                if balances.is_empty() {
+                    continue;
+                }
+            }
             let balances = parse_amounts(balances)?;
             cut.negative_cell_count += balances
                 .iter()
                 .enumerate()
                 .filter(|&(index, &value)| is_negative(plan, index, value))
                 .count() as u64;
-            cut.accounts.push((parse_integer(key)?, balances));
+            cut.accounts.push((account, balances));
         }
         for link in &line.outbound {
             let end = parse_link(

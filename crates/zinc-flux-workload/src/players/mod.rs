@@ -21,6 +21,7 @@ use crate::file::{CommandMix, PlayerSettings, QuietGroup};
 use crate::history::{
     CommandObservation, Observation, PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds,
 };
+use crate::offline_accounts::{STATE_KEY, generate_state_value};
 use crate::plan::Plan;
 use crate::random::{Stream, create_rng, get_log_uniform_amount};
 pub(crate) use distribution::find_quiet_group;
@@ -57,6 +58,8 @@ pub struct PlayerCommand {
     /// What to record before the first attempt.
     pub observation: CommandObservation,
     requires_account: bool,
+    /// The state that the command writes if it may create the account.
+    state_bytes: u32,
 }
 
 #[derive(Clone)]
@@ -422,6 +425,7 @@ impl Players {
             },
             requires_account: player_index
                 .is_none_or(|index| !self.players[index].balances.is_empty()),
+            state_bytes: settings.state_bytes,
         };
         PendingCommand {
             command,
@@ -464,12 +468,10 @@ impl Players {
             let destination = RegionId(rng.u32(..self.plan.world.regions.len() as u32));
             (destination != player.region).then_some(PlayerAction::Teleport { destination })
         } else if position < paired_weight + 2.0 * mix.transfer {
-            let partner = AccountId(rng.u32(..settings.player_count).into());
-            player.draw_exchange(
-                &self.get_player(partner, time),
-                position < paired_weight,
-                rng,
-            )
+            let is_offer = position < paired_weight;
+            let offline_count = settings.offline_account_count * u32::from(!is_offer);
+            let partner = AccountId(rng.u32(..settings.player_count + offline_count).into());
+            player.draw_exchange(&self.get_player(partner, time), is_offer, rng)
         } else {
             None
         }
@@ -618,6 +620,14 @@ impl PlayerCommand {
             account, action, ..
         } = self.observation;
         let requirement = (self.requires_account).then_some(Operation::RequireAccount { account });
-        (requirement.into_iter()).chain([action.build_operation(account)])
+        let put = (!self.requires_account && self.state_bytes > 0).then(|| Operation::Put {
+            account: Some(account),
+            key: STATE_KEY.to_owned(),
+            value: generate_state_value(account, self.state_bytes).into(),
+            expected_version: None,
+        });
+        (requirement.into_iter())
+            .chain([action.build_operation(account)])
+            .chain(put)
     }
 }

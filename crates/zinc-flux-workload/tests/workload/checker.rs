@@ -513,3 +513,27 @@ fn detects_the_effect_of_a_shed_command() {
         }
     }
 }
+
+#[test]
+fn offline_accounts_must_exist_with_explained_balances() {
+    let overrides = [
+        "players.offline_account_count=100",
+        "players.state_bytes=16",
+    ];
+    let record_run = || ReferenceRun::record(Scenario::FaultFree, &overrides);
+    let mut run = record_run();
+    assert_violations(&run, &[]);
+    let offline_count = &mut find_center_cut(&mut run).offline_account_count;
+    assert!(*offline_count > 0);
+    *offline_count -= 1;
+    assert_violations(&run, &["lost_acknowledged_command_count"]);
+
+    // No payment explains this balance of an offline account, and its cell has lost the unit.
+    let mut run = record_run();
+    let player_count = run.plan.workload.players.as_ref().unwrap().player_count;
+    let cut = find_center_cut(&mut run);
+    let mut balances = vec![0; cut.cell_totals.len()];
+    (balances[0], cut.cell_totals[0]) = (1, cut.cell_totals[0] - 1);
+    (cut.accounts).push((AccountId((player_count + CENTER.0).into()), balances));
+    assert_violations(&run, &["lost_acknowledged_command_count"]);
+}
