@@ -99,6 +99,14 @@ pub enum FaultPath {
     HeirRefusedCommand,
     /// A backup had a stopped region, or a border at only one of its ends.
     CutWithinTopologyChange,
+    /// A finalization was refused, because a node was outdated or silent.
+    FinalizationRefused,
+    /// A running node was restarted with the earlier release.
+    ReleaseRolledBack,
+    /// The earlier release was refused by a data directory of the next format.
+    ReleaseRefusedByDisk,
+    /// The earlier release stopped, because a peer or the directory had activated the next format.
+    ReleaseRefusedByPeer,
 }
 
 /// How often each fault path ran.

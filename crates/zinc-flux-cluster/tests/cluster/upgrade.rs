@@ -129,6 +129,39 @@ fn rollback_at_any_step_of_a_finalization_is_accepted_or_refused_as_a_whole() {
 }
 
 #[test]
+fn outdated_node_that_joins_at_any_step_of_a_finalization_is_no_member_of_an_upgraded_world() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for step_count in 0..16 {
+        let mut cluster = start_upgraded_world(3);
+        let node = cluster.add_node();
+        cluster.kill_node(node);
+        let mut id = None;
+        for step in 0..16 {
+            if step == step_count {
+                install_release(&mut cluster, node, FORMAT_VERSION);
+            }
+            if step == 8 {
+                id = Some(
+                    cluster.submit_request(0, Request::Control(ControlRequest::FinalizeUpgrade)),
+                );
+            }
+            cluster.run_step();
+        }
+        let is_finalized = cluster.wait_for_response(id.unwrap()).is_ok();
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.nodes[node as usize].was_refused, is_finalized);
+        let member_count = get_upgrade_status(&mut cluster, 0).nodes.len();
+        assert_eq!(
+            member_count,
+            if is_finalized { 3 } else { 4 },
+            "step_count {step_count}"
+        );
+        outcomes.insert(is_finalized);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
 fn finalization_without_the_directory_fails_and_leaves_nothing_behind() {
     let mut cluster = start_upgraded_world(3);
     let leader = find_directory_leader(&mut cluster);

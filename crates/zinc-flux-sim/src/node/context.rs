@@ -11,11 +11,18 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::{Now, Request, RequestResult};
 use zinc_flux_replication::{LogId, NodeId};
+use zinc_flux_storage::{FORMAT_VERSION, MAX_FORMAT_VERSION};
 use zinc_flux_workload::{Conditions, NodeTiming, Observation, Plan, TickGenerator};
 
 use crate::{Coverage, FaultPath, SimulationOptions};
 
 pub(crate) const MIN_NETWORK_LATENCY: Duration = Duration::from_micros(250);
+/// The format of the release to which an operator upgrades. If this build has no later format, it is
+/// one that changes no record and no message.
+pub(crate) const NEXT_FORMAT_VERSION: u8 = match MAX_FORMAT_VERSION {
+    FORMAT_VERSION => FORMAT_VERSION + 1,
+    version => version,
+};
 /// The true Unix time at which a simulation starts.
 pub(crate) const UNIX_ORIGIN: Duration = Duration::from_secs(1_800_000_000);
 
@@ -27,6 +34,8 @@ pub(crate) struct Environment {
     pub conditions: Conditions,
     /// Nodes that have had two processes at once, either of which may stop itself.
     pub duplicated_nodes: Vec<NodeId>,
+    /// While it is 0, the earlier release must be able to run.
+    pub unrefused_finalization_count: u32,
     /// The start of warm-up, once the world exists.
     pub load_start: Option<Duration>,
 }
@@ -69,6 +78,8 @@ pub(crate) struct NodeContext {
     pub rng: Rng,
     pub outputs: Outputs,
     pub coverage: Coverage,
+    /// The latest format of the installed release.
+    pub max_format_version: u8,
     /// Covers the time and contents of every sent packet.
     pub trace_hasher: crc32fast::Hasher,
     timing: NodeTiming,
@@ -84,10 +95,20 @@ impl NodeContext {
             rng,
             outputs: Outputs::default(),
             coverage: Coverage::default(),
+            max_format_version: MAX_FORMAT_VERSION,
             trace_hasher: crc32fast::Hasher::new(),
             timing: plan.get_node_timing(id.0),
             connections: FxHashMap::default(),
         }
+    }
+
+    /// Installs the next release, as an operator would after the earlier one was refused on `path`.
+    pub fn handle_refused_release(&mut self, environment: &Environment, path: FaultPath) {
+        if environment.unrefused_finalization_count == 0 {
+            self.record_error("the earlier release was refused without a finalization");
+        }
+        self.coverage.mark_path(path);
+        self.max_format_version = NEXT_FORMAT_VERSION;
     }
 
     pub fn read_clocks(&self, environment: &Environment) -> Now {

@@ -17,7 +17,9 @@ use zinc_flux_workload::{DiskDamage, StealPauses, StopMode};
 
 use crate::FaultPath;
 pub(crate) use added_regions::FIRST_ADDED_REGION;
-pub(crate) use context::{Environment, Input, MIN_NETWORK_LATENCY, NodeContext, UNIX_ORIGIN};
+pub(crate) use context::{
+    Environment, Input, MIN_NETWORK_LATENCY, NEXT_FORMAT_VERSION, NodeContext, UNIX_ORIGIN,
+};
 pub(crate) use host::PhysicsFault;
 use process::Process;
 
@@ -31,6 +33,8 @@ pub(crate) struct Node {
     pub steal_pauses: Vec<Peekable<StealPauses>>,
     /// False for a spare that the operator has not added.
     pub has_started: bool,
+    /// Whether the process that is shutting down is followed by another.
+    is_restarting: bool,
     /// A powered machine refuses connections to a stopped node; otherwise they go silent.
     is_powered: bool,
     /// Keyed by arrival time and insertion order.
@@ -50,6 +54,7 @@ impl Node {
             is_paused: false,
             steal_pauses: Vec::new(),
             has_started: false,
+            is_restarting: false,
             is_powered: true,
             inputs: BTreeMap::new(),
             input_count: 0,
@@ -111,7 +116,12 @@ impl Node {
             if let Some(process) = &mut self.process
                 && process.run_step(environment, &mut self.context).is_break()
             {
+                let is_replaced =
+                    self.is_restarting || (process.is_outdated() && !process.is_shutting_down);
                 self.stop_process(environment, StopMode::Kill);
+                if is_replaced {
+                    self.start_process(environment);
+                }
             }
         }
     }
@@ -155,7 +165,14 @@ impl Node {
         }
     }
 
+    /// Shuts the process down, and then starts another, unless a fault stops the node meanwhile.
+    pub fn restart_process(&mut self, environment: &Environment) {
+        self.stop_process(environment, StopMode::Terminate);
+        self.is_restarting = true;
+    }
+
     pub fn stop_process(&mut self, environment: &Environment, mode: StopMode) {
+        self.is_restarting = false;
         let context = &mut self.context;
         if mode == StopMode::Terminate {
             if let Some(process) = &mut self.process {

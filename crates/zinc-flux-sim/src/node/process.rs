@@ -13,13 +13,13 @@ use zinc_flux_cluster::{
 };
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{NodeId, ReplicationCounters};
-use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
+use zinc_flux_storage::{OpenError, SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{ResourceSample, to_microseconds};
 
 use super::context::ReplySender;
 use super::host::Host;
-use super::{Environment, Input, NodeContext};
+use super::{Environment, Input, NEXT_FORMAT_VERSION, NodeContext};
 use crate::FaultPath;
 
 /// The longest time that a background job takes. Most take far less.
@@ -98,6 +98,7 @@ impl Process {
         let storage_config = StorageConfig {
             world_id: WORLD_ID.0,
             node_id: context.id.0,
+            max_format_version: context.max_format_version,
             refuse_corruption: environment.plan.workload.deployment.node_count == 1,
             ..environment.options.storage
         };
@@ -109,6 +110,12 @@ impl Process {
         let (wal, writer, recovered) =
             match zinc_flux_storage::open(Arc::new(disk.clone()), storage_config) {
                 Ok(opened) => opened,
+                Err(OpenError::UnsupportedVersion { .. })
+                    if context.max_format_version < NEXT_FORMAT_VERSION =>
+                {
+                    context.handle_refused_release(environment, FaultPath::ReleaseRefusedByDisk);
+                    return Self::start(environment, context, disk);
+                }
                 Err(_) if is_disk_full => return None,
                 Err(error) => {
                     context.record_error(error);
@@ -230,6 +237,14 @@ impl Process {
         }
     }
 
+    /// Returns whether the process has stopped because its release lacks the active format.
+    pub fn is_outdated(&self) -> bool {
+        matches!(
+            self.core.get_fatal_error(),
+            Some(FatalError::UnsupportedFormat { .. })
+        )
+    }
+
     /// Runs everything that is due. Breaks if the process exits.
     pub fn run_step(
         &mut self,
@@ -255,7 +270,9 @@ impl Process {
             self.core.process(now);
         }
         if let Some(error) = self.core.get_fatal_error() {
-            if !(matches!(error, FatalError::IdentitySuperseded { .. })
+            if self.is_outdated() {
+                context.handle_refused_release(environment, FaultPath::ReleaseRefusedByPeer);
+            } else if !(matches!(error, FatalError::IdentitySuperseded { .. })
                 && environment.duplicated_nodes.contains(&context.id))
             {
                 context.record_error(error);

@@ -11,7 +11,7 @@ use futures::future::{OptionFuture, join_all};
 use zinc_flux_cluster::Tuning;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
-use zinc_flux_storage::SimulatedFileSystem;
+use zinc_flux_storage::{FORMAT_VERSION, SimulatedFileSystem};
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{
     Checker, Conditions, FaultSchedule, Observation, Plan, StopMode, TickGenerator, Workload,
@@ -46,7 +46,7 @@ pub fn simulate_workload(
         ) = (4 << 20, 2);
     }
     let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
-    let cluster = start_cluster(plan, options, 0);
+    let cluster = start_cluster(plan, options, 0, false);
     for node in cluster.get_nodes() {
         // A node reads its log only when it starts.
         if !restartable_nodes.contains(&node.context.id.0) {
@@ -90,6 +90,8 @@ pub struct Scenario {
     pub flood: Option<Flood>,
     /// The time since the start of the load at which an operator salvages the world, and then aborts.
     pub salvage_start: Option<Duration>,
+    /// Whether an operator upgrades the nodes to a release with a later format, with rollbacks.
+    pub has_upgrade: bool,
 }
 
 /// The result of a scenario.
@@ -123,6 +125,7 @@ impl Scenario {
             changes_topology: false,
             flood: None,
             salvage_start: None,
+            has_upgrade: false,
         }
     }
 
@@ -144,7 +147,12 @@ impl Scenario {
         packet_editor: Option<PacketEditor>,
     ) -> Result<Outcome, WorkloadError> {
         let plan = Arc::new(Plan::new(self.workload.clone())?);
-        let mut cluster = start_cluster(plan.clone(), self.options.clone(), self.spare_node_count);
+        let mut cluster = start_cluster(
+            plan.clone(),
+            self.options.clone(),
+            self.spare_node_count,
+            self.has_upgrade,
+        );
         cluster.packet_editor = packet_editor;
         let mut checker = Checker::new(plan);
         let record_observation = |observation| checker.record(observation);
@@ -168,7 +176,12 @@ impl Scenario {
         inspect_cluster: impl FnOnce(&mut Cluster) + 'static,
     ) {
         let plan = Arc::new(Plan::new(self.workload.clone()).expect("the workload is valid"));
-        let mut cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
+        let mut cluster = start_cluster(
+            plan,
+            self.options.clone(),
+            self.spare_node_count,
+            self.has_upgrade,
+        );
         cluster.packet_editor = Some(packet_editor);
         Simulation::run_to_completion(cluster, drop, async move |simulation| {
             simulation
@@ -212,12 +225,19 @@ impl Scenario {
         futures::join!(
             tasks::inject_faults(simulation, true),
             perform_actions(simulation, &self.actions),
+            OptionFuture::from(self.has_upgrade.then(|| tasks::run_upgrade(simulation))),
             simulation.sleep_until(simulation.plan.get_load_end()),
         );
         simulation
             .get_cluster()
             .update_environment(correct_lagging_clocks);
+        if self.has_upgrade {
+            tasks::upgrade_all_nodes(simulation);
+        }
         tasks::check_liveness(simulation, self.allows_recovery()).await;
+        if self.has_upgrade {
+            tasks::complete_upgrade(simulation).await;
+        }
         let drain_timeout = get_drain_timeout(&simulation.plan);
         if simulation
             .run_with_timeout(drain_timeout, all_replies)
@@ -260,7 +280,9 @@ impl Scenario {
                 ProcessKill { .. } | PowerLoss { .. } | RollingRestart { .. } | DiskFull { .. }
             )
         });
-        destructive_count > 0 && destructive_count + restart_count + self.creation_actions.len() > 1
+        let restart_count =
+            restart_count + self.creation_actions.len() + usize::from(self.has_upgrade);
+        destructive_count > 0 && destructive_count + restart_count > 1
     }
 }
 
@@ -277,7 +299,12 @@ async fn perform_actions(simulation: &Simulation, actions: &[(Duration, Action)]
     .await;
 }
 
-fn start_cluster(plan: Arc<Plan>, options: SimulationOptions, spare_node_count: u32) -> Cluster {
+fn start_cluster(
+    plan: Arc<Plan>,
+    options: SimulationOptions,
+    spare_node_count: u32,
+    has_upgrade: bool,
+) -> Cluster {
     let node_count = plan.workload.deployment.node_count;
     let mut cluster = Cluster::new(Environment {
         generator: TickGenerator::new(plan.clone()),
@@ -285,10 +312,14 @@ fn start_cluster(plan: Arc<Plan>, options: SimulationOptions, spare_node_count: 
         options,
         conditions: Conditions::default(),
         duplicated_nodes: Vec::new(),
+        unrefused_finalization_count: 0,
         load_start: None,
     });
     for id in 0..node_count + spare_node_count {
         cluster.add_node(NodeId(id), SimulatedFileSystem::new());
+    }
+    if has_upgrade {
+        cluster.update_nodes(|node, _| node.context.max_format_version = FORMAT_VERSION);
     }
     (0..node_count as usize).for_each(|index| cluster.update_node(index, Node::start_process));
     cluster

@@ -49,6 +49,7 @@ impl Scenario {
             let load_duration = Duration::from_secs_f64(scenario.workload.run.duration_s);
             scenario.salvage_start = Some(load_duration.mul_f64(rng.f64()));
         }
+        scenario.has_upgrade = rng.u8(..8) == 0;
         scenario
     }
 }

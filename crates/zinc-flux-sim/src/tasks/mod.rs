@@ -15,6 +15,7 @@ mod register;
 mod salvage;
 mod topology;
 mod trades;
+mod upgrade;
 
 pub use actions::Action;
 pub(crate) use audits::{run_periodic_audits, take_final_cut};
@@ -29,3 +30,4 @@ pub(crate) use register::check_register;
 pub(crate) use salvage::run_salvage;
 pub(crate) use topology::run_topology_changes;
 pub(crate) use trades::run_trades;
+pub(crate) use upgrade::{complete_upgrade, run_upgrade, upgrade_all_nodes};
