@@ -32,7 +32,10 @@ impl Balances {
     /// Starts loading the entries into the cache. It has no observable effect.
     #[inline]
     pub(crate) fn prefetch_entries(&self) {
-        zinc_flux_prefetch::prefetch_slice(&self.0);
+        zinc_flux_prefetch::prefetch_ends(self);
+        if self.0.spilled() {
+            zinc_flux_prefetch::prefetch_slice(&self.0);
+        }
     }
 
     /// Returns the number of balances.

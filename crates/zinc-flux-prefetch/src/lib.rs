@@ -41,6 +41,15 @@ pub fn prefetch_struct<T>(value: &T) {
     prefetch_slice(std::slice::from_ref(value));
 }
 
+/// Like [`prefetch_struct`], for the first and the last byte of `value`. It has no branch, whose
+/// misprediction would keep the misses of a loop from overlapping.
+#[inline(always)]
+pub fn prefetch_ends<T>(value: &T) {
+    let start = std::ptr::from_ref(value).addr();
+    prefetch_line(start);
+    prefetch_line(start + size_of::<T>().saturating_sub(1));
+}
+
 /// Starts loading the memory of the next `count` items that `items` will hold without growing.
 #[inline(always)]
 pub fn prefetch_spare_capacity<T>(items: &Vec<T>, count: usize) {

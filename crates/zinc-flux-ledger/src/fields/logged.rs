@@ -173,14 +173,15 @@ fn get_settled_flow<'a>(flows: &'a mut Vec<u64>, pair: usize, links: &[Link]) ->
 /// The fields of a replica, indexed by quantity. A clone shares them until either side writes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LoggedFields {
-    pub(super) fields: Arc<Vec<LoggedField>>,
+    /// Unlike that of the standard library, this `make_mut` needs no atomic write.
+    pub(super) fields: triomphe::Arc<Vec<LoggedField>>,
     /// A cache for the verification of covers.
     border: BorderCells,
 }
 
 impl LoggedFields {
     fn get_field_mut(&mut self, quantity: usize) -> &mut LoggedField {
-        &mut Arc::make_mut(&mut self.fields)[quantity]
+        &mut triomphe::Arc::make_mut(&mut self.fields)[quantity]
     }
 
     /// Adds the next quantity. `values` has `cell_count` elements, or none if all are zero.
@@ -189,7 +190,7 @@ impl LoggedFields {
             0 => Column::new(cell_count),
             _ => Column::from_values(values),
         };
-        let fields = Arc::make_mut(&mut self.fields);
+        let fields = triomphe::Arc::make_mut(&mut self.fields);
         fields.push(LoggedField::new(fields.len(), values, links));
     }
 
@@ -286,7 +287,7 @@ impl LoggedFields {
         moves: CellVector,
         links: &[Link],
     ) -> Result<(), RecordError> {
-        let field = &mut Arc::make_mut(&mut self.fields)[quantity];
+        let field = &mut triomphe::Arc::make_mut(&mut self.fields)[quantity];
         apply_cover(field, moves, self.border.update_cells(links), links)
     }
 
@@ -323,13 +324,13 @@ impl LoggedFields {
     /// Settles every field, after a record of format 1. That format overdraws no cell, but also has
     /// no limit on the units between two checkpoints.
     pub fn settle_fields(&mut self, links: &[Link]) -> Result<(), RecordError> {
-        let mut fields = Arc::make_mut(&mut self.fields).iter_mut();
+        let mut fields = triomphe::Arc::make_mut(&mut self.fields).iter_mut();
         fields.try_for_each(|field| field.settle(0, links))
     }
 
     /// Changes the counters of `links` without changing any cell.
     pub fn rewrite_counters(&mut self, links: &mut [Link], rewrite: impl FnOnce(&mut [Link])) {
-        let fields = Arc::make_mut(&mut self.fields);
+        let fields = triomphe::Arc::make_mut(&mut self.fields);
         for field in &mut *fields {
             field.count_as_settled(links, Sign::Debit);
         }
@@ -342,7 +343,7 @@ impl LoggedFields {
     /// Removes the link at `index` without changing any cell. The flow over all links since each
     /// field's checkpoint becomes exact writes, because the cell pairs are renumbered.
     pub fn remove_link(&mut self, links: &mut Vec<Link>, index: usize) -> Link {
-        let fields = Arc::make_mut(&mut self.fields);
+        let fields = triomphe::Arc::make_mut(&mut self.fields);
         for field in &mut *fields {
             let mut flows = Vec::new();
             field.for_each_unsettled_flow(links, |_, cell, flow| flows.push((cell, flow)));
@@ -404,7 +405,7 @@ impl LoggedFields {
             check_field(total >= 0, "quantity with a negative total", quantity).map(|()| field)
         });
         Ok(Self {
-            fields: Arc::new(fields.into_iter().collect::<Result<_, _>>()?),
+            fields: triomphe::Arc::new(fields.into_iter().collect::<Result<_, _>>()?),
             border: BorderCells::default(),
         })
     }

@@ -61,7 +61,7 @@ pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
 pub use history::HistoryContext;
 pub(crate) use history::{HistoryPosition, NumberSkip, raise_versions};
-pub(crate) use keys::KeyClock;
+pub(crate) use keys::{KeyClock, KeyRun};
 pub(crate) use lanes::LaneTable;
 pub use lazy_snapshot::LazySnapshot;
 pub use legacy::ReconcileError;

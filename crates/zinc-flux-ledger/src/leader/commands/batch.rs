@@ -9,6 +9,7 @@ use std::iter::Peekable;
 use crate::command_batch::{BatchedCommand, Item, write_item};
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{FlatRunHeader, finish_flat_run};
+use crate::state::KeyRun;
 use crate::{
     AccountId, Command, CommandBatch, CommandError, CommandKey, CommandOutcome, CommandReply,
     MissingAccount, Operation, RegionLeader, RegionState,
@@ -135,7 +136,7 @@ impl RegionLeader {
             caller,
         };
         let item_offset = header.write(&mut self.record);
-        let mut keys = self.logged.keys.begin_run();
+        let mut keys = KeyRun::default();
         let (mut previous_key, mut new_key_count, mut command_count) = (None, 0, 0);
         while let Some(&BatchedCommand::Flat(command)) = commands.peek() {
             if keys.count_keys() == new_key_count || !keys.is_continued_by(command.key) {

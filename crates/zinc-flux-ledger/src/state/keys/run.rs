@@ -40,11 +40,6 @@ impl KeyRun {
 }
 
 impl KeyTable {
-    /// Returns an empty run for [`insert_run`](Self::insert_run).
-    pub fn begin_run(&self) -> KeyRun {
-        KeyRun::default()
-    }
-
     /// Returns how many consecutive keys from `key` on are neither stored nor expired, up to the end of
     /// its block.
     pub fn count_new_keys(&mut self, key: CommandKey) -> usize {
