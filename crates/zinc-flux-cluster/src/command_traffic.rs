@@ -1,8 +1,10 @@
 //! Decides whether commands to fast regions wait for the next tick.
 //!
 //! Waiting saves a sync per command, and costs up to a frame of latency. A client that awaits each
-//! reply could never share a sync, so only commands that overlap in time count as traffic.
+//! reply could never share a sync, so only commands that overlap in time count as traffic. The commands
+//! of a frame's first half share a sync at its midpoint, which halves the longest wait.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zinc_flux_replication::NodeId;
@@ -18,6 +20,23 @@ const MIN_OVERLAP_COUNT: usize = 3;
 /// It stays busy for this long.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 
+/// Shorter frames need no midpoint, and commands do not wait for longer ones.
+const FRAME_PERIODS: RangeInclusive<Duration> =
+    Duration::from_millis(10)..=Duration::from_millis(20);
+/// A command that arrives within this time of the midpoint commits at once. The driver reads its streams then.
+const MIDPOINT_TOLERANCE: Duration = Duration::from_micros(1500);
+/// Earlier commands wait this long past the midpoint, so that they can share the sync of that read.
+const MIDPOINT_DELAY: Duration = Duration::from_micros(300);
+
+/// The latest frame of a node's fast regions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommandFrame {
+    /// The monotonic time at which the commands of its first half commit.
+    pub midpoint: Duration,
+    /// The time until the next frame's midpoint.
+    pub period: Duration,
+}
+
 /// The recent commands of all fast regions that a node leads.
 #[derive(Default)]
 pub(crate) struct CommandTraffic {
@@ -25,6 +44,7 @@ pub(crate) struct CommandTraffic {
     window_end: Duration,
     overlap_count: usize,
     busy_end: Duration,
+    frame: Option<CommandFrame>,
 }
 
 impl CommandTraffic {
@@ -48,6 +68,42 @@ impl CommandTraffic {
         if self.overlap_count >= MIN_OVERLAP_COUNT {
             self.busy_end = now + BUSY_DURATION;
         }
+    }
+
+    /// Records that a region begins a tick, and will begin the next after `period`.
+    pub fn record_tick(&mut self, now: Duration, period: Duration) {
+        let is_new_frame =
+            (self.frame).is_none_or(|frame| now >= frame.midpoint + frame.period / 3);
+        if is_new_frame && FRAME_PERIODS.contains(&period) {
+            let midpoint = now + period / 2;
+            self.frame = Some(CommandFrame { midpoint, period });
+        }
+    }
+
+    /// Returns the latest frame, if the node is busy and has not stopped ticking.
+    pub fn get_frame(&self, now: Duration) -> Option<CommandFrame> {
+        (self.frame).filter(|frame| self.is_busy(now) && now < frame.midpoint + frame.period)
+    }
+
+    /// Returns when a command that was executed at `execution_time` commits, if it belongs to the first
+    /// half of the frame. That time may have passed.
+    pub fn find_midpoint_deadline(
+        &self,
+        now: Duration,
+        execution_time: Duration,
+    ) -> Option<Duration> {
+        let midpoint = self.get_frame(now)?.midpoint;
+        (execution_time <= midpoint + MIDPOINT_TOLERANCE).then(|| {
+            match now + MIDPOINT_TOLERANCE >= midpoint {
+                true => now,
+                false => midpoint + MIDPOINT_DELAY,
+            }
+        })
+    }
+
+    /// Returns whether the ticks of a frame have just begun, so that a record can still share their sync.
+    pub fn is_frame_starting(&self, now: Duration) -> bool {
+        (self.get_frame(now)).is_some_and(|frame| now + frame.period / 3 < frame.midpoint)
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {

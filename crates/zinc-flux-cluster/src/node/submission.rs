@@ -5,6 +5,7 @@
 //! includes it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{QuantityId, Refusal, RegionId};
@@ -81,6 +82,13 @@ impl NodeCore {
         let id = self.send_driver_request(Request::Control(ControlRequest::RefreshView));
         self.deferred_requests.awaiting_view.insert(id, request);
         id
+    }
+
+    /// Returns the midpoint of the latest frame and the period, while the node batches commands. A driver
+    /// loses nothing by submitting them only at ticks and at midpoints.
+    pub fn get_frame_midpoint(&self) -> Option<(Duration, Duration)> {
+        let frame = (self.context.command_traffic).get_frame(self.context.now.monotonic)?;
+        Some((frame.midpoint, frame.period))
     }
 
     /// Removes the next outcome of a submitted request.

@@ -24,8 +24,7 @@ use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
 use super::writes::{
-    FULL_RECORD_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full,
-    select_propose_function,
+    FULL_RECORD_BYTES, RecordAction, WriteExecutor, is_pipeline_full, select_record_action,
 };
 use crate::clocks::GroupClock;
 use crate::context::Context;
@@ -155,13 +154,18 @@ impl Leadership {
             self.leader = Some(leader);
             return Err(TickError::NotLeader { region });
         }
-        Ok((leader, self.schedule.record_start(context, tick_rate)))
+        let start = self.schedule.record_start(context, tick_rate);
+        if let Some(time) = self.schedule.next_tick_time {
+            (context.command_traffic).record_tick(start.time, time - start.time);
+        }
+        Ok((leader, start))
     }
 
     /// Takes the speculative state back, and stages the record of `tick`. Also returns whether the
     /// replica must advance now; otherwise nothing is due before the commit, which advances it.
     pub fn stage_tick(&mut self, context: &mut Context, tick: SealedTick) -> (Option<LogId>, bool) {
         context.slices.end_tick(context.now.monotonic);
+        self.writes.first_command_time = None;
         let deferrable = tick.get_deferrable_record();
         let (leader, record) = tick.finish(&mut self.exchange);
         self.leader = Some(leader);
@@ -179,6 +183,7 @@ impl Leadership {
         let Some(leader) = &mut self.leader else {
             return;
         };
+        self.writes.first_command_time = None;
         let deferrable = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
             self.propose_record(context, propose, record, deferrable);
@@ -324,11 +329,10 @@ impl Leadership {
             if is_pipeline_full(&self.commit_queue, record_bytes) {
                 return;
             }
-            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
-                self.batch_deadline = find_batch_deadline(context, tick_time);
-            }
-            if self.batch_deadline.is_none() {
-                self.flush_open_record(context, select_propose_function(context, tick_time));
+            let command_time = self.writes.first_command_time;
+            match select_record_action(context, record_bytes, tick_time, command_time) {
+                RecordAction::WaitUntil(time) => self.batch_deadline = Some(time),
+                RecordAction::Propose(propose) => self.flush_open_record(context, propose),
             }
             if record_bytes < FULL_RECORD_BYTES {
                 return;

@@ -54,6 +54,8 @@ pub(super) struct WriteExecutor {
     pub cell_reads: CellReads,
     /// Whether a step has closed links, whose backlog must not wait for a tick.
     pub has_closed_links: bool,
+    /// When the open record got its first command.
+    pub first_command_time: Option<Duration>,
     clock: GroupClock,
 }
 
@@ -69,6 +71,7 @@ impl WriteExecutor {
             settled_epoch: None,
             cell_reads: CellReads::default(),
             has_closed_links: false,
+            first_command_time: None,
             clock,
         }
     }
@@ -102,10 +105,11 @@ impl WriteExecutor {
                     })
                 })
         {
-            if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
-                && next_tick_time.is_some_and(|time| is_imminent(context, time))
-            {
-                context.record_commands(reply_to, commands.len());
+            if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request {
+                self.first_command_time.get_or_insert(context.now.monotonic);
+                if next_tick_time.is_some_and(|time| is_imminent(context, time)) {
+                    context.record_commands(reply_to, commands.len());
+                }
             }
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
@@ -171,28 +175,38 @@ pub(super) fn is_pipeline_full(commit_queue: &CommitQueue, record_bytes: usize) 
         || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES
 }
 
-/// Returns until when the open record waits for the tick at `tick_time`, if that is imminent.
-pub(super) fn find_batch_deadline(
-    context: &Context,
-    tick_time: Option<Duration>,
-) -> Option<Duration> {
-    let tick_time = tick_time.filter(|&time| is_imminent(context, time))?;
-    (context.command_traffic.is_busy(context.now.monotonic))
-        .then_some(tick_time + MAX_TICK_LATENESS)
+/// What becomes of an open record between ticks.
+pub(super) enum RecordAction {
+    WaitUntil(Duration),
+    Propose(ProposeFunction),
 }
 
-/// Stages the record of a region whose tick at `tick_time` is distant, if the node batches commands
-/// anyway. It then shares the sync and the packets of the node's next frame.
-pub(super) fn select_propose_function(
+/// Decides on an open record of `record_bytes`, in a region whose next tick is at `tick_time`.
+///
+/// If the node batches commands, the record waits for the midpoint of the frame or for an imminent tick.
+/// That of a region whose tick is distant is staged, and shares the sync and the packets of the next frame.
+pub(super) fn select_record_action(
     context: &Context,
+    record_bytes: usize,
     tick_time: Option<Duration>,
-) -> ProposeFunction {
-    let now = context.now.monotonic;
-    let is_distant = tick_time.is_some_and(|time| time > now + MAX_BATCH_DELAY);
-    if is_distant && context.command_traffic.is_busy(now) {
-        Replication::stage_entry
-    } else {
-        Replication::propose
+    first_command_time: Option<Duration>,
+) -> RecordAction {
+    let (now, traffic) = (context.now.monotonic, &context.command_traffic);
+    let Some(tick_time) = tick_time.filter(|_| traffic.is_busy(now)) else {
+        return RecordAction::Propose(Replication::propose);
+    };
+    let is_distant = tick_time > now + MAX_BATCH_DELAY;
+    if is_distant && first_command_time.is_some() && traffic.is_frame_starting(now) {
+        return RecordAction::Propose(Replication::propose);
+    }
+    let deadline = (first_command_time.and_then(|time| traffic.find_midpoint_deadline(now, time)))
+        .or(is_imminent(context, tick_time).then_some(tick_time + MAX_TICK_LATENESS));
+    match deadline {
+        Some(time) if time > now && (1..FULL_RECORD_BYTES).contains(&record_bytes) => {
+            RecordAction::WaitUntil(time)
+        }
+        None if is_distant => RecordAction::Propose(Replication::stage_entry),
+        _ => RecordAction::Propose(Replication::propose),
     }
 }
 

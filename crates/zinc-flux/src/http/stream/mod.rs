@@ -2,7 +2,7 @@
 //!
 //! Invariant: a command wakes no thread while the node batches commands with its ticks. The thread
 //! that begins a tick then reads the streams, and the thread that learns of a commit writes the
-//! replies. Otherwise the streams' own thread reads each command at once. See
+//! replies. Their own thread only adds a read at the midpoint of each frame. Otherwise the streams' own thread reads each command at once. See
 //! `journal/command-stream.md`.
 
 mod batches;
@@ -90,24 +90,28 @@ impl CommandStreams {
     pub fn run_reader(&self) {
         self.reader_thread.get_or_init(thread::current);
         let (mut command_count, mut sample_time) = (0, Instant::now());
+        let mut command_time = sample_time;
         while !self.is_stopped.load(Ordering::Acquire) {
             let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
-            let is_batching = if self.are_ticks_reading.load(Ordering::Relaxed) {
-                reader.read_streams(Some(Duration::ZERO), FlushMode::Immediate);
-                reader.command_count > command_count && reader.is_batching
-            } else {
-                let timeout = reader.get_wait_timeout();
-                reader.read_streams(timeout, FlushMode::Immediate) && reader.is_batching
+            let timeout = match self.are_ticks_reading.load(Ordering::Relaxed) {
+                true => Some(Duration::ZERO),
+                false => reader.get_wait_timeout(),
             };
-            self.are_ticks_reading.store(is_batching, Ordering::Relaxed);
+            reader.read_streams(timeout, FlushMode::Immediate);
             let read_count = reader.command_count - command_count;
             let sample_duration = sample_time.elapsed();
             (command_count, sample_time) = (reader.command_count, Instant::now());
+            if read_count > 0 {
+                command_time = sample_time;
+            }
+            let is_batching = reader.is_batching && sample_time < command_time + READ_INTERVALS[1];
+            self.are_ticks_reading.store(is_batching, Ordering::Relaxed);
             if is_batching && !reader.has_backlog {
+                let max_interval = reader.get_midpoint_delay().unwrap_or(READ_INTERVALS[1]);
                 drop(reader);
                 let interval =
                     sample_duration.mul_f64(TARGET_COMMAND_COUNT as f64 / read_count.max(1) as f64);
-                thread::park_timeout(interval.clamp(READ_INTERVALS[0], READ_INTERVALS[1]));
+                thread::park_timeout(interval.max(READ_INTERVALS[0]).min(max_interval));
             }
         }
     }

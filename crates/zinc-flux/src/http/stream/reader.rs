@@ -43,6 +43,8 @@ pub(super) struct Reader {
     pub has_backlog: bool,
     /// Whether the node was batching commands with its ticks at the latest submission.
     pub is_batching: bool,
+    /// The midpoint and the period of its frame at that time.
+    frame: Option<(Duration, Duration)>,
     /// The number of commands submitted so far.
     pub command_count: usize,
     pub read_time: Instant,
@@ -65,6 +67,7 @@ impl Reader {
             last_token: WAKER_TOKEN,
             queue: ReadQueue::default(),
             is_batching: false,
+            frame: None,
             has_backlog: false,
             command_count: 0,
             read_time: Instant::now(),
@@ -84,6 +87,15 @@ impl Reader {
         }
         (!self.streams.is_empty())
             .then(|| self.sweep_time.saturating_duration_since(Instant::now()))
+    }
+
+    /// Returns the real time until the next midpoint of a frame, at which the node commits commands.
+    pub fn get_midpoint_delay(&self) -> Option<Duration> {
+        let ((midpoint, period), clock) =
+            (self.frame?, &self.replies.server.node.get_driver().clock);
+        let (now, period_ns) = (clock.get_time().monotonic, period.as_nanos());
+        let phase_ns = (now + period).saturating_sub(midpoint).as_nanos() % period_ns;
+        Some(Duration::from_nanos((period_ns - phase_ns) as u64).div_f64(clock.get_rate()))
     }
 
     /// Waits for input for at most `timeout`, and submits its commands. Returns whether there were any.
@@ -238,7 +250,8 @@ impl Reader {
             }));
         }
         node.build_and_enqueue_requests(flush_mode, |core| {
-            self.is_batching = core.is_batching_commands();
+            (self.is_batching, self.frame) =
+                (core.is_batching_commands(), core.get_frame_midpoint());
             create_requests(&replies, core, batches)
         });
     }
