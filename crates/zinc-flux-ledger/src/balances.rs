@@ -32,7 +32,7 @@ impl Balances {
     /// Starts loading the entries into the cache. It has no observable effect.
     #[inline]
     pub(crate) fn prefetch_entries(&self) {
-        zinc_flux_prefetch::prefetch_ends(self);
+        zinc_flux_prefetch::prefetch_small_struct(self);
         if self.0.spilled() {
             zinc_flux_prefetch::prefetch_slice(&self.0);
         }

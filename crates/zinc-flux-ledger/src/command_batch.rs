@@ -176,7 +176,7 @@ impl CommandBatch {
         &'a self,
         table: &AccountTable,
     ) -> impl Iterator<Item = (usize, Cow<'a, Command>)> + use<'a> {
-        (self.flat_accounts.iter()).for_each(|&(_, account)| table.prefetch_slot(account));
+        table.prefetch_slots(self.flat_accounts.iter().map(|&(_, account)| account));
         let accounts =
             (self.flat_accounts.iter()).filter(|(_, account)| !table.prefetch_account(*account));
         let mut indexes = Vec::from_iter(accounts.map(|&(index, _)| index));

@@ -41,12 +41,14 @@ pub fn prefetch_struct<T>(value: &T) {
     prefetch_slice(std::slice::from_ref(value));
 }
 
-/// Like [`prefetch_struct`], for the first and the last byte of `value`. It has no branch, whose
-/// misprediction would keep the misses of a loop from overlapping.
+/// Like [`prefetch_struct`], for a small `value`. It has no branch, whose misprediction would keep the
+/// misses of a loop from overlapping.
 #[inline(always)]
-pub fn prefetch_ends<T>(value: &T) {
+pub fn prefetch_small_struct<T>(value: &T) {
     let start = std::ptr::from_ref(value).addr();
-    prefetch_line(start);
+    for line_index in 0..size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(start + line_index * CACHE_LINE_BYTES);
+    }
     prefetch_line(start + size_of::<T>().saturating_sub(1));
 }
 

@@ -121,10 +121,10 @@ impl AccountTable {
         }
     }
 
-    /// Starts loading the account with `id` into the cache. Unlike a lookup, it waits for no cache miss.
+    /// Starts loading the accounts with `ids` into the cache. Unlike lookups, their misses overlap.
     #[inline]
-    pub(crate) fn prefetch_slot(&self, id: AccountId) {
-        self.slots.prefetch_slot(id);
+    pub(crate) fn prefetch_slots(&self, ids: impl Iterator<Item = AccountId> + Clone) {
+        self.slots.prefetch_slots(ids);
     }
 
     /// Returns whether there is an account with `id`, and starts loading its balances into the cache.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashTable;
 use triomphe::Arc;
-use zinc_flux_prefetch::prefetch_struct;
+use zinc_flux_prefetch::prefetch_small_struct;
 
 use crate::{Account, AccountId};
 
@@ -113,13 +113,16 @@ impl SlotTable {
         page.find(hash, |slot| slot.id == id)
     }
 
-    /// Starts loading the slot that is most likely that of `id`, without waiting for it.
+    /// Starts loading the slots that are most likely those of `ids`. Each pass follows one more pointer
+    /// for all of them, so that their cache misses overlap.
     #[inline]
-    pub fn prefetch_slot(&self, id: AccountId) {
-        let hash = hash_id(id);
-        let page = self.pages.get(select_page(hash, self.pages.len()));
-        if let Some(slot) = page.and_then(|page| page.iter_hash(hash).next()) {
-            prefetch_struct(slot);
+    pub fn prefetch_slots(&self, ids: impl Iterator<Item = AccountId> + Clone) {
+        let pages = ids
+            .map(hash_id)
+            .filter_map(|hash| Some((hash, self.pages.get(select_page(hash, self.pages.len()))?)));
+        (pages.clone()).for_each(|(_, page)| prefetch_small_struct::<HashTable<Slot>>(page));
+        for (hash, page) in pages {
+            page.iter_hash(hash).next().map(prefetch_small_struct);
         }
     }
 

@@ -4,7 +4,6 @@
 
 use smallvec::SmallVec;
 
-use crate::FlatOperation;
 use crate::codec::check_field;
 use crate::command_batch::{FlatCommand, Item, ItemReader};
 use crate::fields::FieldStore;
@@ -13,9 +12,10 @@ use crate::sign::Sign;
 use crate::state::effect::{BalanceWrite, Imbalance};
 use crate::state::keys::KeyRun;
 use crate::state::{AppliedRecord, RecordError, RegionState, Undo};
+use crate::{AccountId, FlatOperation};
 
-/// The accounts of about this many operations are loaded together, so that their cache misses overlap.
-const GROUP_LENGTH: usize = 64;
+/// About this many accounts are loaded together, so that their cache misses overlap.
+const GROUP_LENGTH: usize = 128;
 
 /// Returns the debit and the credit of `operation`, if it is a move.
 #[inline(always)]
@@ -78,9 +78,12 @@ impl RegionState {
         summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
         let (mut reader, mut command_count) = (ItemReader::new(items), 0);
-        let mut operations = SmallVec::<[_; 2 * GROUP_LENGTH]>::new();
+        let (mut accounts, mut group) = (
+            SmallVec::<[_; 2 * GROUP_LENGTH]>::new(),
+            (reader.clone(), 0),
+        );
         let mut keys = KeyRun::default();
-        for item in &mut reader {
+        while let Some(item) = reader.next() {
             let Item::Flat(command) = item else {
                 return Ok(check_field(false, "general item at index", command_count)?);
             };
@@ -88,37 +91,45 @@ impl RegionState {
                 self.keys.insert_run(&mut keys, header.tick);
             }
             keys.push_command(command);
-            let mut command_operations = command.list_operations();
-            for operation in &mut command_operations {
-                operations.push(operation);
+            let mut operations = command.list_operations();
+            for operation in &mut operations {
+                for account in operation.list_accounts().into_iter().flatten() {
+                    accounts.push(account);
+                }
             }
-            command_operations.check_end()?;
-            if operations.len() >= GROUP_LENGTH {
-                self.apply_flat_operations(&operations)?;
-                operations.clear();
+            operations.check_end()?;
+            group.1 += 1;
+            if accounts.len() >= GROUP_LENGTH {
+                let (items, item_count) = std::mem::replace(&mut group, (reader.clone(), 0));
+                self.write_flat_balances(items.take(item_count), &accounts)?;
+                accounts.clear();
             }
             command_count += 1;
         }
         reader.check_end()?;
         self.keys.insert_run(&mut keys, header.tick);
-        self.apply_flat_operations(&operations)?;
+        self.write_flat_balances(group.0, &accounts)?;
         self.feed.push_flat_run(header, items);
         self.command_count = (header.previous_sequence).wrapping_add(command_count as u64);
         summary.command_count += command_count;
         Ok(())
     }
 
-    fn apply_flat_operations(&mut self, operations: &[FlatOperation]) -> Result<(), RecordError> {
+    /// Applies the moves of `items`, which name `accounts`.
+    fn write_flat_balances<'a>(
+        &mut self,
+        items: impl Iterator<Item = Item<'a>>,
+        accounts: &[AccountId],
+    ) -> Result<(), RecordError> {
         let table = self.accounts.get_table();
-        let accounts = (operations
-            .iter()
-            .flat_map(|operation| operation.list_accounts()))
-        .flatten();
-        (accounts.clone()).for_each(|account| table.prefetch_slot(account));
-        accounts.for_each(|account| _ = table.prefetch_account(account));
-        for [debit, credit] in operations.iter().copied().filter_map(list_writes) {
-            self.write_balance(debit, None, &mut Imbalance::default())?;
-            self.write_balance(credit, None, &mut Imbalance::default())?;
+        table.prefetch_slots(accounts.iter().copied());
+        (accounts.iter()).for_each(|&account| _ = table.prefetch_account(account));
+        for item in items {
+            let Item::Flat(command) = item else { continue };
+            for [debit, credit] in command.list_operations().filter_map(list_writes) {
+                self.write_balance(debit, None, &mut Imbalance::default())?;
+                self.write_balance(credit, None, &mut Imbalance::default())?;
+            }
         }
         Ok(())
     }
