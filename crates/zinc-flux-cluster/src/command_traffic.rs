@@ -23,7 +23,7 @@ const BUSY_DURATION: Duration = Duration::from_secs(1);
 /// Shorter frames need no midpoint, and commands do not wait for longer ones.
 const FRAME_PERIODS: RangeInclusive<Duration> =
     Duration::from_millis(10)..=Duration::from_millis(20);
-/// A command that arrives within this time of the midpoint commits at once. The driver reads its streams then.
+/// A command that arrives within this time after the midpoint commits at once. The driver reads its streams then.
 const MIDPOINT_TOLERANCE: Duration = Duration::from_micros(1500);
 /// Earlier commands wait this long past the midpoint, so that they can share the sync of that read.
 const MIDPOINT_DELAY: Duration = Duration::from_micros(300);
@@ -93,11 +93,9 @@ impl CommandTraffic {
         execution_time: Duration,
     ) -> Option<Duration> {
         let midpoint = self.get_frame(now)?.midpoint;
-        (execution_time <= midpoint + MIDPOINT_TOLERANCE).then(|| {
-            match now + MIDPOINT_TOLERANCE >= midpoint {
-                true => now,
-                false => midpoint + MIDPOINT_DELAY,
-            }
+        (execution_time <= midpoint + MIDPOINT_TOLERANCE).then(|| match now >= midpoint {
+            true => now,
+            false => midpoint + MIDPOINT_DELAY,
         })
     }
 

@@ -103,6 +103,13 @@ fn only_overlapping_commands_share_the_records_of_fast_ticks() {
         let state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
         state.get_applied_index() - state.get_tick()
     };
+    let get_tick = |cluster: &mut TestCluster| {
+        cluster
+            .get_core(0)
+            .get_region_state(REGION_0)
+            .unwrap()
+            .get_tick()
+    };
     let initial_count = count_records_without_tick(&mut cluster) + 10;
     for _ in 0..10 {
         cluster.execute_operation(REGION_0, mine_ore(1));
@@ -112,11 +119,27 @@ fn only_overlapping_commands_share_the_records_of_fast_ticks() {
     let commands = (1..5).map(|bits| cluster.build_command(bits, mine_ore(1)));
     let request = RegionRequest::ExecuteCommands(commands.collect());
     cluster.execute_region_request(REGION_0, request).unwrap();
-    for _ in 0..10 {
+    // The command of a frame's second half joins the tick. That of its first half waits for the midpoint.
+    for (delay_ms, added_count, latencies_ms) in [(11, 0, 5..9), (2, 1, 5..9)] {
+        let tick = get_tick(&mut cluster);
+        while get_tick(&mut cluster) == tick {
+            cluster.run_for(Duration::from_micros(100));
+        }
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let (start, previous_count) = (cluster.time, count_records_without_tick(&mut cluster));
         cluster.execute_operation(REGION_0, mine_ore(1));
+        let latency_ms = (cluster.time - start).as_millis();
+        assert!(
+            latencies_ms.contains(&latency_ms),
+            "{latency_ms} ms after {delay_ms} ms"
+        );
+        assert_eq!(
+            count_records_without_tick(&mut cluster),
+            previous_count + added_count
+        );
     }
-    assert_eq!(count_records_without_tick(&mut cluster), initial_count);
 
+    let initial_count = count_records_without_tick(&mut cluster);
     cluster.is_ticking = false;
     let start = cluster.time;
     cluster.execute_operation(REGION_0, mine_ore(1));
