@@ -1,4 +1,4 @@
-"""The binary encoding of command streams, written from docs/command-stream.md alone.
+"""The binary encoding of command and read streams, written from docs/command-stream.md alone.
 
 It converts to and from the JSON form, so the checker compares the results of both encodings.
 """
@@ -15,7 +15,7 @@ from ..history import JsonObject
 
 Encoder = Callable[[Any], bytes]
 
-APPLIED_TAG, PROBLEM_TAG, LEADER_TAG = range(3)
+APPLIED_TAG, PROBLEM_TAG, LEADER_TAG, VALUE_TAG = range(4)
 # A binary offer has no optional `timeout_s`, so it states the default of JSON.
 FIELD_DEFAULTS = {"timeout_s": 600}
 
@@ -136,6 +136,15 @@ def encode_command(command: JsonObject) -> bytes:
     return prefix_length(header + b"".join(map(encode_operation, command["operations"])))
 
 
+def encode_read(read: JsonObject) -> bytes:
+    """Returns the message that reads the `key` in `read`, or else its `account`."""
+    if "key" in read:
+        fields = b"\1" + encode_optional_u64(read.get("account")) + encode_text(read["key"])
+    else:
+        fields = b"\0" + encode_u64(read["account"])
+    return prefix_length(encode_u32(read["region"]) + fields)
+
+
 def read_integer(body: io.BytesIO, code: str) -> int:
     """Reads an integer with the `struct` format `code`. Raises `struct.error` past the end."""
     return int(struct.unpack(f"<{code}", body.read(struct.calcsize(f"<{code}")))[0])
@@ -150,11 +159,43 @@ def read_output(body: io.BytesIO) -> JsonObject:
     return output
 
 
+def read_text(body: io.BytesIO) -> str:
+    """Reads a byte count and that many bytes of UTF-8."""
+    return body.read(read_integer(body, "I")).decode()
+
+
+def read_entry(body: io.BytesIO) -> JsonObject:
+    """Reads a version and a value."""
+    version = read_integer(body, "Q")
+    value = base64.b64encode(body.read(read_integer(body, "I"))).decode()
+    return {"version": version, "value": value}
+
+
+def decode_value(read: JsonObject, value: bytes) -> JsonObject:
+    """Returns the JSON form of the `value` that answers `read`."""
+    body = io.BytesIO(value)
+    if "key" in read:
+        return read_entry(body)
+    account: JsonObject = {"region": read_integer(body, "I")}
+    if read_integer(body, "B"):
+        account["in_transit_to"] = read_integer(body, "I")
+    account["balances"] = {
+        read_text(body): str(read_integer(body, "Q")) for _ in range(read_integer(body, "I"))
+    }
+    account["state"] = {read_text(body): read_entry(body) for _ in range(read_integer(body, "I"))}
+    account["offers"] = json.loads(read_text(body) or "[]")
+    if made_offers := read_text(body):
+        account["made_offers"] = json.loads(made_offers)
+    return account
+
+
 def decode_reply(contents: bytes) -> JsonObject:
     """Returns the JSON form of the reply with the body `contents`. An unknown one is empty."""
-    if not contents or contents[0] > LEADER_TAG:
+    if not contents or contents[0] > VALUE_TAG:
         return {}
     body, indexes = io.BytesIO(contents[1:]), list[int]()
+    if contents[0] == VALUE_TAG:
+        return {"indexes": [read_integer(body, "Q")], "value": body.read()}
     for _ in range(read_integer(body, "I")):
         first_index = read_integer(body, "Q")
         indexes += range(first_index, first_index + read_integer(body, "I"))

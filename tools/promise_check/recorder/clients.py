@@ -22,6 +22,7 @@ from .session import (
 )
 
 MAX_PIPELINE_LENGTH = 40
+STREAMED_READ_FRACTION = 0.5
 # The feed must retain every command until the run has read it.
 PIPELINE_INTERVAL_S = 0.5
 
@@ -105,9 +106,14 @@ class ContendingClient:
                 ("state", f"state?key={quantity}"),
             )
         )
-        status, body = self._session.record_read(
-            "read", f"/v1/regions/{region}/{path}", region=region, location=location
-        )
+        fields = {"region": region, "location": location}
+        if location != "cell" and self._rng.random() < STREAMED_READ_FRACTION:
+            target = {"key": quantity} if location == "state" else {"account": account}
+            read = {"region": region, **target}
+            status, body = self._session.record_streamed_read("read", read, **fields)
+        else:
+            path = f"/v1/regions/{region}/{path}"
+            status, body = self._session.record_read("read", path, **fields)
         if location == "state" and status in (200, 404):
             self._versions[region] = body.get("version", 0)
 

@@ -1,4 +1,4 @@
-"""The client's side of a command stream, in either encoding."""
+"""The client's side of a command stream, in either encoding, and of a read stream."""
 
 import http.client
 import io
@@ -17,6 +17,7 @@ class StreamEncoding(NamedTuple):
     protocol: str
     encode_command: Callable[[JsonObject], bytes]
     read_reply: Callable[[io.BufferedIOBase], JsonObject | None]
+    path: str = "/v1/commands/stream"
 
 
 def encode_json_command(command: JsonObject) -> bytes:
@@ -44,6 +45,13 @@ JSON_LINES = StreamEncoding("JSON", "zinc-flux-commands", encode_json_command, r
 BINARY = StreamEncoding(
     "binary", "zinc-flux-binary-commands", binary_encoding.encode_command, read_binary_reply
 )
+READS = StreamEncoding(
+    "binary",
+    "zinc-flux-binary-reads",
+    binary_encoding.encode_read,
+    read_binary_reply,
+    "/v1/reads/stream",
+)
 
 
 def exchange_messages(
@@ -55,7 +63,7 @@ def exchange_messages(
 ) -> Iterator[tuple[int, JsonObject]]:
     """Upgrades `connection` and sends `payload`. Yields the replies to the commands `indexes`."""
     upgrade = {"Connection": "upgrade", "Upgrade": encoding.protocol}
-    connection.request("GET", "/v1/commands/stream", headers=headers | upgrade)
+    connection.request("GET", encoding.path, headers=headers | upgrade)
     with connection.sock.makefile("rb") as reader:
         if b" 101 " not in reader.readline():
             return

@@ -16,7 +16,8 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from ..history import NO_RESPONSE, RETRYABLE_STATUSES, HistoryWriter, JsonObject
-from .command_stream import BINARY, JSON_LINES, StreamEncoding, exchange_messages
+from .binary_encoding import decode_value
+from .command_stream import BINARY, JSON_LINES, READS, StreamEncoding, exchange_messages
 
 # Above the server's 5 s limit, so that a client also receives its 503 responses.
 REQUEST_TIMEOUT_S = 7.0
@@ -213,6 +214,24 @@ class Session:
         start = time.monotonic()
         response = self.send_request(path, timeout_s=random.choice((0.5, REQUEST_TIMEOUT_S)))
         self.history.append_event(kind, start=start, **fields, **response._asdict())
+        return response
+
+    def record_streamed_read(self, kind: str, read: JsonObject, **fields: object) -> Response:
+        """Like `record_read`, on a new read stream. It sometimes follows a batch of copies."""
+        start, count = time.monotonic(), random.choice((1, 1, 1, 700))
+        payload, timeout_s = (
+            READS.encode_command(read) * count,
+            random.choice((0.5, REQUEST_TIMEOUT_S)),
+        )
+        response = Response(NO_RESPONSE, None)
+        for _, reply in self.stream_payload(READS, payload, {count - 1}, timeout_s):
+            if "value" in reply:
+                response = Response(200, decode_value(read, reply["value"]))
+            else:
+                response = decode_batch_result(reply)
+        self.history.append_event(
+            kind, start=start, is_streamed=True, **fields, **response._asdict()
+        )
         return response
 
     def run_cli(self, *arguments: object) -> Response:

@@ -5,7 +5,8 @@ import re
 import unittest
 from pathlib import Path
 
-from .command_stream import BINARY
+from .binary_encoding import decode_value
+from .command_stream import BINARY, READS
 
 SPECIFICATION_PATH = Path(__file__).parents[3] / "docs/command-stream.md"
 
@@ -26,3 +27,14 @@ class ExampleTest(unittest.TestCase):
         reader = io.BytesIO(reply + reply[:-1])
         expected_reply = {"indexes": [0, 1], "applied": {"tick": 9, "outputs": []}}
         assert [BINARY.read_reply(reader) for _ in range(2)] == [expected_reply, None]
+
+    def test_the_second_example_is_a_read_and_its_reply(self) -> None:
+        """The value has the JSON form of plain HTTP."""
+        example = SPECIFICATION_PATH.read_text(encoding="utf-8").split("```hex")[2].split("```")[0]
+        messages = bytes.fromhex(re.sub("#.*", "", example))
+        read = {"region": 7, "account": "42", "key": "name"}
+        assert messages.startswith(READS.encode_command(read))
+        reply = READS.read_reply(io.BytesIO(messages.removeprefix(READS.encode_command(read))))
+        assert reply is not None
+        assert reply["indexes"] == [0]
+        assert decode_value(read, reply["value"]) == {"version": 9, "value": "QWRh"}

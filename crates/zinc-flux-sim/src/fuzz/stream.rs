@@ -1,17 +1,19 @@
-//! The fuzz target for the binary messages of command streams.
+//! The fuzz target for the binary messages of command and read streams.
 
 use zinc_flux_api::binary::{
-    LENGTH_BYTES, decode_command, decode_flat_command, decode_reply, encode_command, encode_reply,
+    LENGTH_BYTES, ReadTarget, decode_account, decode_command, decode_entry, decode_flat_command,
+    decode_read, decode_reply, encode_account_reply, encode_command, encode_entry_reply,
+    encode_read, encode_reply, split_value_reply,
 };
 use zinc_flux_api::{
-    Command, CommandKey, CommandResult, Location, Operation, OperationOutput, StateValue,
-    StreamReply,
+    Account, Command, CommandKey, CommandResult, Location, MadeOffer, Operation, OperationOutput,
+    StateEntry, StateValue, StreamReply,
 };
 use zinc_flux_ledger::{self as ledger, AccountId, FlatOperation, QuantityId};
 
 use super::{apply_edits, select_sample};
 
-fn build_samples() -> [Vec<u8>; 3] {
+fn build_samples() -> [Vec<u8>; 5] {
     let (account, value) = (1.into(), StateValue(vec![2; 3]));
     let operations = vec![
         Operation::Move {
@@ -48,13 +50,60 @@ fn build_samples() -> [Vec<u8>; 3] {
         applied: Some(CommandResult { tick: 13, outputs }),
         ..StreamReply::default()
     };
-    let mut samples = [Vec::new(), Vec::new(), Vec::new()];
+    let mut samples = [const { Vec::new() }; 5];
     encode_command(&command, &mut samples[0]);
     encode_reply(&reply, &mut samples[1]);
     command.operations.truncate(1);
     (command.operations).push(Operation::RequireAccount { account });
     encode_command(&command, &mut samples[2]);
+    encode_read(
+        14,
+        &ReadTarget::State(Some(account), "name".into()),
+        &mut samples[3],
+    );
+    let entry = StateEntry {
+        version: 15,
+        value: StateValue(vec![16]),
+    };
+    let made_offer = MadeOffer {
+        offer: 17.into(),
+        to_account: account,
+        is_cancelling: false,
+    };
+    let contents = Account {
+        region: 18,
+        in_transit_to: Some(19),
+        balances: [("ore".into(), 20.into())].into(),
+        state: [("name".into(), entry)].into(),
+        offers: Vec::new(),
+        made_offers: vec![made_offer],
+    };
+    encode_account_reply(21, &contents, &mut samples[4]);
     samples
+}
+
+/// Decodes a body as a read and as its reply. What is accepted must survive another encoding.
+fn check_read_messages(body: &[u8]) {
+    let mut message = Vec::new();
+    if let Ok((region, target)) = decode_read(body) {
+        encode_read(region, &target, &mut message);
+        assert_eq!(&message[LENGTH_BYTES..], body);
+    }
+    let Some((index, value)) = split_value_reply(body) else {
+        return;
+    };
+    if let Ok(entry) = decode_entry(value) {
+        message.clear();
+        encode_entry_reply(index, &entry, &mut message);
+        assert!(body.starts_with(&message[LENGTH_BYTES..]));
+    }
+    if let Ok(account) = decode_account(value) {
+        message.clear();
+        encode_account_reply(index, &account, &mut message);
+        let reply = split_value_reply(&message[LENGTH_BYTES..]);
+        let decoded = reply.map(|(index, value)| (index, decode_account(value)));
+        assert_eq!(decoded, Some((index, Ok(account))));
+    }
 }
 
 fn find_quantity(name: &[u8]) -> Option<QuantityId> {
@@ -106,6 +155,7 @@ pub fn fuzz_stream(input: &[u8]) {
     let (message, edits) = select_sample(&samples, input);
     let body = apply_edits(&message[LENGTH_BYTES..], edits);
     compare_decoders(&body);
+    check_read_messages(&body);
     if let Ok(command) = decode_command(&body, Vec::new()) {
         let mut message = Vec::new();
         encode_command(&command, &mut message);

@@ -9,9 +9,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Buf;
-use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_cluster::{Read, ReadResult, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{
     Command, CommandError, CommandKey, CommandOutcome, Operation, OperationOutput, RegionId,
+    StateEntry,
 };
 
 use super::keys::send_until_answered;
@@ -21,6 +22,8 @@ use crate::simulation::Simulation;
 
 const STATE_KEY: &str = "register";
 const MAX_REQUEST_INTERVAL_MS: u64 = 80;
+/// `None` is a read without a batch.
+const BATCH_LENGTHS: [Option<usize>; 4] = [None, Some(1), None, Some(20)];
 
 /// Writes and reads the counter through random nodes until the load ends.
 pub(crate) async fn check_register(simulation: Simulation, region: RegionId) {
@@ -31,11 +34,13 @@ pub(crate) async fn check_register(simulation: Simulation, region: RegionId) {
         observed_value.clone(),
     ));
     let mut rng = simulation.fork_rng();
+    let mut batch_lengths = BATCH_LENGTHS.into_iter().cycle();
     while simulation.get_run_time() < simulation.plan.get_load_end() {
         simulation.spawn_task(read_value(
             simulation.clone(),
             region,
             observed_value.clone(),
+            batch_lengths.next().flatten(),
         ));
         simulation
             .sleep(Duration::from_millis(rng.u64(..MAX_REQUEST_INTERVAL_MS)))
@@ -43,13 +48,23 @@ pub(crate) async fn check_register(simulation: Simulation, region: RegionId) {
     }
 }
 
-async fn read_value(simulation: Simulation, region: RegionId, observed_value: Rc<Cell<u64>>) {
+async fn read_value(
+    simulation: Simulation,
+    region: RegionId,
+    observed_value: Rc<Cell<u64>>,
+    batch_length: Option<usize>,
+) {
     let minimum = observed_value.get();
-    let request = RegionRequest::ReadState(STATE_KEY.to_owned());
-    if let Ok(RegionResponse::State(entry)) = simulation
-        .submit_region_request(simulation.choose_node(), region, request)
-        .await
-    {
+    let request = match batch_length {
+        None => RegionRequest::ReadState(STATE_KEY.to_owned()),
+        Some(length) => RegionRequest::ReadBatch(vec![Read::State(None, STATE_KEY.into()); length]),
+    };
+    let response = simulation.submit_region_request(simulation.choose_node(), region, request);
+    if let Ok(response) = response.await {
+        let Some(entry) = find_common_entry(&response) else {
+            return simulation
+                .record_error(format!("region {region}: a read returned {response:?}"));
+        };
         let value = entry.map_or(0, |mut entry| entry.value.get_u64());
         if value < minimum {
             simulation.record_error(format!(
@@ -58,6 +73,20 @@ async fn read_value(simulation: Simulation, region: RegionId, observed_value: Rc
         }
         observed_value.set(observed_value.get().max(value));
         simulation.mark_path(FaultPath::ReadVerified);
+    }
+}
+
+/// Returns `None` unless `response` has at least one result, and all are the same entry.
+fn find_common_entry(response: &RegionResponse) -> Option<Option<StateEntry>> {
+    match response {
+        RegionResponse::State(entry) => Some(entry.clone()),
+        RegionResponse::Reads(results) => match results.first()? {
+            first @ ReadResult::State(entry) if results.iter().all(|other| other == first) => {
+                Some(entry.clone())
+            }
+            _ => None,
+        },
+        _ => None,
     }
 }
 
