@@ -50,10 +50,17 @@ def run_batches(client: zf.Client, command_count: int) -> None:
         client.execute_commands([zf.Command(0, build_operations()) for _ in range(BATCH_LENGTH)])
 
 
+def run_generators(client: zf.Client, command_count: int) -> None:
+    for _ in range(command_count // BATCH_LENGTH):
+        client.execute_commands(zf.Command(0, build_operations()) for _ in range(BATCH_LENGTH))
+
+
 def main() -> None:
     with zf.Client.from_cluster_file(sys.argv[1]) as client:
         run_sequentially(client, 10)
-        concurrent_runs = [(run, 400_000) for run in (run_futures, run_tasks, run_batches)]
+        concurrent_runs = [
+            (run, 400_000) for run in (run_futures, run_tasks, run_batches, run_generators)
+        ]
         for run, count in [(run_sequentially, 1000), *concurrent_runs]:
             expected_balance = client.get_account(0, 42).balances["ore"] + count
             start_time, start_cpu_time = time.monotonic(), time.process_time()

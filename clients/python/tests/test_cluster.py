@@ -94,6 +94,28 @@ def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
     assert audit in client.list_audits()
 
 
+def test_streamed_reads_equal_plain_ones(client: zf.Client) -> None:
+    mines = [zf.Move(zf.Cell(1), zf.Account(account), "ore", 5) for account in (1, 2)]
+    put, offer = zf.Put("épée", b"\xff\x00", account=1), zf.Offer(1, 9, 2, {"ore": 2})
+    client.execute_command(0, [*mines, put, zf.Put("empty", b""), offer])
+    wait_until(lambda: bool(client.locate_account(2).offers))
+    accounts = client.get_accounts([(0, 1), (0, 2)] * 1500)
+    assert accounts == [client.locate_account(1), client.locate_account(2)] * 1500
+
+    errors = client.get_accounts([(0, 3), (1, 1), (0, -1)])
+    entries = client.read_states([(0, 1, "épée"), (0, None, "empty"), (0, 2, "épée"), (1, 1, "")])
+    assert [each.value for each in entries if isinstance(each, zf.StateEntry)] == [put.value, b""]
+    codes = [each.problem.code for each in [*errors, *entries] if isinstance(each, zf.ApiError)]
+    assert codes == [
+        "account_not_found",
+        "account_moved",
+        "bad_request",
+        "not_found",
+        "account_moved",
+    ]
+    assert client.read_state(0, "épée", account=1) == entries[0]
+
+
 def test_distant_accounts_trade_transfer_and_close(client: zf.Client) -> None:
     client.execute_command(0, [zf.Move(zf.Cell(1), zf.Account(2), "ore", 5), zf.Carry(2, 3)])
     offer = zf.Offer(1, 9, to_account=2, give_entries=[zf.Entry("sword")], take={"ore": 3})

@@ -117,6 +117,61 @@ def test_a_failure_is_definite_only_if_no_attempt_can_have_run(
     assert list(remaining.values()) == [[], []]
 
 
+@pytest.mark.parametrize("region_count", [1, 7])
+def test_each_command_of_a_long_batch_gets_its_own_result(region_count: int) -> None:
+    generator, scripts = random.Random(1), [[200]] * 20 + [[409], [503, 200], [429, 409], [410]]
+    commands = [zf.Command(index % region_count, OPERATIONS) for index in range(2000)]
+    remaining = {str(command.key): list(generator.choice(scripts)) for command in commands}
+    types = {200: zf.CommandResult, 409: zf.RefusedError, 410: zf.OutcomeUnknownError}
+    expected_types = [types[statuses[-1]] for statuses in remaining.values()]
+
+    def get_status(key: str) -> int:
+        """A silence may cause further attempts."""
+        statuses = remaining.get(key, [200])
+        return statuses.pop(0) if len(statuses) > 1 else statuses[0]
+
+    with start_mock_node(get_status) as url, zf.Client(url, "token") as client:
+        client.execute_command(0, OPERATIONS)  # It opens the stream.
+        results = client.execute_commands(commands)
+    assert list(map(type, results)) == expected_types
+    for command, result in zip(commands, results, strict=True):
+        assert not isinstance(result, zf.OutcomeUnknownError) or result.key == command.key
+
+
+def test_the_unanswered_commands_of_a_batch_are_repeated_on_another_node() -> None:
+    commands = [zf.Command(0, OPERATIONS) for _ in range(600)]
+    dropped_keys = {str(command.key) for command in commands[100:500:3]}
+
+    def drop_first_attempt(key: str) -> int | None:
+        is_dropped = key in dropped_keys
+        dropped_keys.discard(key)
+        return None if is_dropped else 200
+
+    with (
+        start_mock_node(drop_first_attempt) as first_url,
+        start_mock_node(drop_first_attempt) as second_url,
+        zf.Client([first_url, second_url], "token") as client,
+    ):
+        client.execute_command(0, OPERATIONS)
+        assert set(map(type, client.execute_commands(commands))) == {zf.CommandResult}
+    assert not dropped_keys
+
+
+def test_closing_leaves_the_unanswered_commands_of_a_batch_unknown() -> None:
+    commands = [zf.Command(0, OPERATIONS) for _ in range(100)]
+    keys = [str(command.key) for command in commands]
+
+    def close_at_last_command(key: str) -> int | None:
+        if key == keys[-1]:
+            client.close()
+        return None if key in keys else 200
+
+    with start_mock_node(close_at_last_command) as url, zf.Client(url, "token") as client:
+        client.execute_command(0, OPERATIONS)
+        results = client.execute_commands(commands)
+    assert [str(each.key) for each in results if isinstance(each, zf.OutcomeUnknownError)] == keys
+
+
 def test_batches_respect_the_limit_on_gets() -> None:
     with start_mock_node(lambda _: 200, has_stream=False) as url, zf.Client(url, "token") as client:
         results = client.execute_commands(zf.Command(0, [zf.Get("map")]) for _ in range(1000))
@@ -445,6 +500,20 @@ def test_an_overloaded_region_sheds_commands_before_the_retry_timeout(
     ):
         error = client.submit_command(0, OPERATIONS).exception(TIMEOUT_S)
     assert type(error) is zf.OverloadedError
+
+
+def test_an_overloaded_region_sheds_a_batch_that_waits_for_its_window(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._dispatcher.MAX_OVERLOAD_WAIT_S", 0.1)
+    with (
+        start_mock_node(lambda _: 429) as url,
+        zf.Client(url, "token", retry_timeout_s=10 * TIMEOUT_S) as client,
+    ):
+        # The first command opens the stream, and shrinks the window below the length of a run.
+        for count in (1, 1000):
+            results = client.execute_commands(zf.Command(0, OPERATIONS) for _ in range(count))
+            assert list(map(type, results)) == [zf.OverloadedError] * count
 
 
 def test_coroutines_cannot_queue_without_limit_for_an_overloaded_region(

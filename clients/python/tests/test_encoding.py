@@ -8,14 +8,20 @@ from uuid import UUID
 from pydantic import TypeAdapter, ValidationError
 
 import zinc_flux as zf
-from zinc_flux._encoding import convert_to_json, encode_command, take_replies
+from zinc_flux._encoding import (
+    convert_to_json,
+    decode_entry,
+    encode_command,
+    encode_read,
+    take_replies,
+)
 
 KEY = UUID("01a2f97c-3b10-7c4e-8d21-5f0e9a6b1c77")
 
 
-def read_manual_example() -> bytes:
+def read_manual_example(number: int = 1) -> bytes:
     manual = (Path(__file__).parents[3] / "docs/command-stream.md").read_text()
-    lines = manual.split("```hex\n")[1].split("```")[0].splitlines()
+    lines = manual.split("```hex\n")[number].split("```")[0].splitlines()
     return bytes.fromhex("".join(line.split("#")[0] for line in lines))
 
 
@@ -28,6 +34,15 @@ def test_messages_match_the_example_of_the_manual() -> None:
     data.append(example[-1])
     assert take_replies(data) == [([range(2)], zf.CommandResult(tick=9, outputs=[]))]
     assert not data
+
+
+def test_a_read_matches_the_example_of_the_manual() -> None:
+    message, example = encode_read(7, 42, "name"), read_manual_example(2)
+    assert example.startswith(message)
+    [(index_ranges, value)] = take_replies(bytearray(example[len(message) :]))
+    assert index_ranges == [range(1)]
+    assert isinstance(value, bytes)
+    assert decode_entry(value) == zf.StateEntry(version=9, value=b"QWRh")
 
 
 def test_every_operation_converts_to_its_json_form() -> None:

@@ -1,6 +1,8 @@
 """A typed client for the Zinc Flux HTTP API."""
 
-from .client import Client, Command, generate_command_key
+from ._keys import generate_command_key
+from .client import Client
+from .command import Command
 from .errors import (
     ApiError,
     ClientClosedError,

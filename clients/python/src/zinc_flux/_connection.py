@@ -1,16 +1,21 @@
-"""Carries commands to one node: on a command stream, or in batches if a proxy refuses the upgrade.
+"""Carries commands or reads to one node on a stream.
+
+If a proxy refuses the upgrade, it posts commands in batches, and returns reads to their callers.
 
 Invariant: every command that is sent gets exactly one outcome, also if the connection fails.
 Indexes restart on each connection, so its tasks can reach only its own table of commands.
 """
 
 import asyncio
+import bisect
 import itertools
+import operator
 import ssl
 import time
 from collections import defaultdict, deque
 from collections.abc import Collection, Iterable
-from typing import Generic, Protocol, TypeVar
+from dataclasses import dataclass
+from typing import Protocol
 
 import httpcore
 import httpx
@@ -18,8 +23,10 @@ from pydantic import ValidationError
 from pydantic_core import to_json
 
 from ._encoding import MAX_COMMAND_BYTES, PING, LeaderHint, convert_to_json, take_replies
+from ._submission import Run, Submission
 from ._transport import ATTEMPT_ERRORS, build_error, parse_response
 from ._world_pin import check_stream_world
+from .errors import ZincFluxError
 from .models import BatchResponse, BatchSuccess, CommandResult, Problem
 
 # A connection with unanswered commands is pinged after this much silence, and later closed.
@@ -41,7 +48,6 @@ _INITIAL_FLUSH_DELAY_S = 0.5
 _EXPIRY_INTERVAL_S = 0.1
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
-_UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-binary-commands"}
 # Any other answer to the upgrade means that something on the path does not support it.
 _UPGRADE_ERROR_STATUSES = frozenset({401, 403, 408, 429, 500, 502, 503, 504})
 _CONNECTION_ERRORS = (
@@ -52,22 +58,22 @@ _CONNECTION_ERRORS = (
 )
 
 
-class _EncodedCommand(Protocol):
-    region: int
-    message: bytes
-    get_count: int
-    send_time: float
-    retry_deadline: float
+class NoStreamError(ZincFluxError):
+    """The read was not sent, because something on the way to the node refuses read streams."""
 
 
-Item = TypeVar("Item", bound=_EncodedCommand)
-Outcome = CommandResult | Problem | Exception
+Outcome = CommandResult | bytes | Problem | Exception
 
 
-class Listener(Protocol[Item]):
+class Listener(Protocol):
     """Receives what the node at `url` answers."""
 
-    def finish_attempts(self, url: str, commands: list[Item], outcome: Outcome) -> None: ...
+    # Whether the stream carries reads.
+    has_reads: bool
+
+    def finish_run(self, url: str, run: Run, positions: range, outcome: Outcome) -> None: ...
+
+    def finish_attempts(self, url: str, commands: list[Submission], outcome: Outcome) -> None: ...
 
     def follow_hint(self, url: str, hint: LeaderHint) -> None: ...
 
@@ -78,69 +84,111 @@ def cancel_until_done(task: asyncio.Task[object]) -> None:
         task.get_loop().call_later(_CANCELLATION_INTERVAL_S, cancel_until_done, task)
 
 
-class _CommandTable(Generic[Item]):
+@dataclass(slots=True)
+class _SentRun:
+    first_index: int
+    run: Run
+    unanswered_count: int
+
+
+_get_first_index = operator.attrgetter("first_index")
+
+
+class _CommandTable:
     """The commands of one connection, from its opening to its closure."""
 
     def __init__(self) -> None:
-        self._unsent: list[Item] = []
+        self._unsent: dict[int, Submission] = {}
+        self._unsent_messages: list[bytes] = []
         self._has_ping = False
         self._has_unsent = asyncio.Event()
-        self._unanswered: dict[int, Item] = {}
+        self._unanswered: dict[int, Submission] = {}
+        # The runs with unanswered commands, in ascending order.
+        self._runs: list[_SentRun] = []
         self._next_index = 0
         self.get_count = 0
+        self.is_streaming = False
 
     def is_empty(self) -> bool:
-        return not (self._unanswered or self._unsent or self._has_ping)
+        return not (self._unanswered or self._runs or self._unsent or self._has_ping)
 
-    def push_commands(self, commands: list[Item], get_count: int) -> None:
+    def push_commands(self, commands: list[Submission], get_count: int) -> None:
         self.get_count += get_count
-        self._unsent += commands
+        self._unsent.update(enumerate(commands, self._next_index))
+        self._push_messages([command.message for command in commands])
+
+    def push_run(self, run: Run) -> None:
+        self._runs.append(_SentRun(self._next_index, run, len(run.messages)))
+        self._push_messages(run.messages)
+
+    def _push_messages(self, messages: list[bytes]) -> None:
+        self._unsent_messages += messages
+        self._next_index += len(messages)
         self._has_unsent.set()
 
     def push_ping(self) -> None:
         self._has_ping = True
         self._has_unsent.set()
 
-    async def take_unsent(self) -> tuple[dict[int, Item], bool]:
-        """Waits for unsent commands, and returns them by index, and whether to send a ping."""
+    async def take_unsent(self) -> tuple[dict[int, Submission], list[bytes], bool]:
+        """Waits for the unsent single commands by index, all unsent messages, and a due ping."""
         await self._has_unsent.wait()
         self._has_unsent.clear()
-        unsent, self._unsent = self._unsent, []
+        commands, self._unsent = self._unsent, {}
+        messages, self._unsent_messages = self._unsent_messages, []
         has_ping, self._has_ping = self._has_ping, False
-        commands = dict(enumerate(unsent, self._next_index))
-        self._next_index += len(unsent)
         self._unanswered |= commands
-        return commands, has_ping
+        return commands, messages, has_ping
 
-    def take_answered(self, indexes: Iterable[int]) -> list[Item]:
+    def take_answered_runs(self, indexes: range) -> list[tuple[Run, range]]:
+        """Returns each run that has some of `indexes`, with their positions in it."""
+        start = max(0, bisect.bisect_right(self._runs, indexes.start, key=_get_first_index) - 1)
+        stop = bisect.bisect_left(self._runs, indexes.stop, key=_get_first_index)
+        parts = []
+        for each in self._runs[start:stop]:
+            first, end = indexes.start - each.first_index, indexes.stop - each.first_index
+            if positions := range(max(0, first), min(len(each.run.messages), end)):
+                parts.append((each.run, positions))
+                each.unanswered_count -= len(positions)
+        self._runs[start:stop] = [each for each in self._runs[start:stop] if each.unanswered_count]
+        return parts
+
+    def take_answered(self, indexes: Iterable[int]) -> list[Submission]:
+        if not self._unanswered:
+            return []
         commands = [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
         if self.get_count:
             self.get_count -= sum(command.get_count for command in commands)
         return commands
 
-    def take_all(self) -> list[Item]:
-        commands = [*self._unanswered.values(), *self._unsent]
-        self._unanswered, self._unsent, self.get_count = {}, [], 0
-        return commands
+    def has_runs(self) -> bool:
+        return bool(self._runs)
+
+    def take_all(self) -> tuple[list[Submission], list[Run]]:
+        commands = [*self._unanswered.values(), *self._unsent.values()]
+        runs = [each.run for each in self._runs]
+        self._unanswered, self._unsent, self._unsent_messages, self._runs = {}, {}, [], []
+        self.get_count = 0
+        return commands, runs
 
 
-class Connection(Generic[Item]):
+class Connection:
     """The path to the node at `url`. It connects whenever it has commands."""
 
-    def __init__(self, url: str, http_client: httpx.AsyncClient, listener: Listener[Item]) -> None:
+    def __init__(self, url: str, http_client: httpx.AsyncClient, listener: Listener) -> None:
         self.url = url
         # Whether the node has failed or been silent, and has not answered since.
         self.is_suspected = False
         self._http_client = http_client
         self._listener = listener
         self._task: asyncio.Task[None] | None = None
-        self._table = _CommandTable[Item]()
+        self._table = _CommandTable()
         # The later of the last reply and the time since which a reply is expected.
         self._activity_time = 0.0
         # Each overflow connection, with the region that owns it.
-        self._overflow_regions: dict[Connection[Item], int] = {}
+        self._overflow_regions: dict[Connection, int] = {}
 
-    def send_commands(self, now: float, commands: list[Item]) -> None:
+    def send_commands(self, now: float, commands: list[Submission]) -> None:
         """Gets never fill the node's window here, so an unavailable region blocks no other."""
         get_count = sum([command.get_count for command in commands])
         if self._table.get_count + get_count < _MAX_BATCH_GET_COUNT:
@@ -152,7 +200,15 @@ class Connection(Generic[Item]):
             for command in commands:
                 self.send_commands(now, [command])
 
-    def _select_overflow_connection(self, region: int) -> "Connection[Item]":
+    def accepts_runs(self) -> bool:
+        return self._table.is_streaming
+
+    def send_run(self, now: float, run: Run) -> None:
+        if self._table.is_empty():
+            self._activity_time = now
+        self._table.push_run(run)
+
+    def _select_overflow_connection(self, region: int) -> "Connection":
         owners = self._overflow_regions
         for connection, owner in owners.items():
             if owner == region:
@@ -166,7 +222,7 @@ class Connection(Generic[Item]):
             owners[connection] = region
         return connection
 
-    def _push_commands(self, now: float, commands: list[Item], get_count: int) -> None:
+    def _push_commands(self, now: float, commands: list[Submission], get_count: int) -> None:
         if self._table.is_empty():
             self._activity_time = now
             self.connect(now)
@@ -198,41 +254,45 @@ class Connection(Generic[Item]):
     def _close(self, error: Exception) -> None:
         if self._task:
             cancel_until_done(self._task)
-        commands = self._table.take_all()
+        commands, runs = self._table.take_all()
         self._task, self._table = None, _CommandTable()
         self._listener.finish_attempts(self.url, commands, error)
+        for run in runs:
+            self._listener.finish_run(self.url, run, range(len(run.messages)), error)
 
     def _record_reply(self) -> None:
         self.is_suspected, self._activity_time = False, time.monotonic()
 
-    async def _run_connection(self, table: _CommandTable[Item]) -> None:
+    async def _run_connection(self, table: _CommandTable) -> None:
         try:
-            url = f"{self.url}/v1/commands/stream"
-            async with self._http_client.stream("GET", url, headers=_UPGRADE_HEADERS) as response:
+            kind = "reads" if self._listener.has_reads else "commands"
+            url = f"{self.url}/v1/{kind}/stream"
+            headers = {"Connection": "upgrade", "Upgrade": f"zinc-flux-binary-{kind}"}
+            async with self._http_client.stream("GET", url, headers=headers) as response:
                 await _check_upgrade_response(response)
                 if table is not self._table:
                     return
                 self._record_reply()
                 if response.status_code == httpx.codes.SWITCHING_PROTOCOLS:
+                    table.is_streaming = True
                     async with asyncio.TaskGroup() as tasks:
                         tasks.create_task(self._write_messages(table, response))
                         await self._read_replies(table, response.extensions["network_stream"])
-            await self._post_batches(table)
+            await (self._return_reads if self._listener.has_reads else self._post_batches)(table)
         except* _CONNECTION_ERRORS as errors:
             if table is self._table:
                 self._task, self.is_suspected = None, True
                 self._close(errors.exceptions[0])
 
-    async def _write_messages(self, table: _CommandTable[Item], response: httpx.Response) -> None:
+    async def _write_messages(self, table: _CommandTable, response: httpx.Response) -> None:
         stream: httpcore.AsyncNetworkStream = response.extensions["network_stream"]
         while True:
-            commands, has_ping = await table.take_unsent()
+            _, messages, has_ping = await table.take_unsent()
             check_stream_world(self._http_client, response)
-            messages = [command.message for command in commands.values()]
             await stream.write(b"".join(messages) + PING * has_ping)
 
     async def _read_replies(
-        self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
+        self, table: _CommandTable, stream: httpcore.AsyncNetworkStream
     ) -> None:
         data = bytearray()
         while chunk := await stream.read(_READ_BUFFER_BYTES):
@@ -241,22 +301,31 @@ class Connection(Generic[Item]):
             for index_ranges, content in take_replies(data):
                 if isinstance(content, LeaderHint):
                     self._listener.follow_hint(self.url, content)
-                elif content:
+                elif content is not None:
                     self._finish_attempts(table, itertools.chain(*index_ranges), content)
-        raise ConnectionError("the node closed the command stream")
+                    for indexes in index_ranges if table.has_runs() else ():
+                        for run, positions in table.take_answered_runs(indexes):
+                            self._listener.finish_run(self.url, run, positions, content)
+        raise ConnectionError("the node closed the stream")
 
     def _finish_attempts(
-        self, table: _CommandTable[Item], indexes: Iterable[int], outcome: Outcome
+        self, table: _CommandTable, indexes: Iterable[int], outcome: Outcome
     ) -> None:
         self._listener.finish_attempts(self.url, table.take_answered(indexes), outcome)
 
-    async def _post_batches(self, table: _CommandTable[Item]) -> None:
+    async def _return_reads(self, table: _CommandTable) -> None:
+        while True:
+            reads, _, _ = await table.take_unsent()
+            self._record_reply()
+            self._finish_attempts(table, reads, NoStreamError())
+
+    async def _post_batches(self, table: _CommandTable) -> None:
         """A flush posts all queued commands of one region, in as many batches as they need."""
-        queues: dict[int, deque[tuple[int, Item]]] = {}
+        queues: dict[int, deque[tuple[int, Submission]]] = {}
         # The start time of each unanswered flush, by region.
         start_times: dict[int, dict[asyncio.Task[None], float]] = defaultdict(dict)
 
-        async def post_queue(queue: deque[tuple[int, Item]]) -> None:
+        async def post_queue(queue: deque[tuple[int, Submission]]) -> None:
             batches = []
             while queue and table is self._table:
                 batches.append(tasks.create_task(self._post_batch(table, _take_batch(queue))))
@@ -277,7 +346,7 @@ class Connection(Generic[Item]):
 
         async with asyncio.TaskGroup() as tasks:
             while True:
-                commands, has_ping = await table.take_unsent()
+                commands, _, has_ping = await table.take_unsent()
                 if has_ping:  # Each batch has a timeout of its own.
                     self._record_reply()
                 # A batch holds one region's commands, so an unavailable region delays no other.
@@ -288,7 +357,7 @@ class Connection(Generic[Item]):
                     queues[command.region].append((index, command))
                 await asyncio.sleep(_BATCH_INTERVAL_S)
 
-    async def _post_batch(self, table: _CommandTable[Item], lines: dict[int, bytes]) -> None:
+    async def _post_batch(self, table: _CommandTable, lines: dict[int, bytes]) -> None:
         body = b'{"commands":[%b]}' % b",".join(lines.values())
         error: Exception = ConnectionError("the batch lacks some results")
         try:
@@ -320,7 +389,7 @@ def _compute_flush_delay_s(start_times: Collection[float]) -> float:
     return max(start_times) + _INITIAL_FLUSH_DELAY_S * (1 << excess_count) - time.monotonic()
 
 
-def _take_expired(queue: deque[tuple[int, Item]]) -> set[int]:
+def _take_expired(queue: deque[tuple[int, Submission]]) -> set[int]:
     """Removes the commands whose retry timeout has passed, and returns their indexes.
 
     A timeout of 0 permits one attempt, however late.
@@ -334,7 +403,7 @@ def _take_expired(queue: deque[tuple[int, Item]]) -> set[int]:
     return indexes
 
 
-def _take_batch(queue: deque[tuple[int, Item]]) -> dict[int, bytes]:
+def _take_batch(queue: deque[tuple[int, Submission]]) -> dict[int, bytes]:
     """Removes the first commands that fit in one batch, and returns their lines by index."""
     lines: dict[int, bytes] = {}
     byte_count = get_count = 0

@@ -13,27 +13,25 @@ import operator
 import random
 import time
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
-from uuid import UUID
+from typing import Protocol
 
 import httpx
 from pydantic import BaseModel
 
-from ._connection import MAX_SILENCE_S, MIN_SILENCE_S, Connection, Outcome
+from ._connection import MAX_SILENCE_S, MIN_SILENCE_S, Connection, NoStreamError, Outcome
 from ._encoding import LeaderHint
+from ._submission import Result, Run, Submission
 from ._transport import (
     ATTEMPT_ERRORS,
     NOT_ADMITTED,
-    FailedAttempts,
     Settings,
     build_error,
-    is_final_for_command,
     parse_response,
     validate_url,
 )
 from ._window import Window
-from .errors import ApiError, ClientClosedError, OutcomeUnknownError, OverloadedError, ZincFluxError
+from .errors import ApiError, ClientClosedError, OutcomeUnknownError, ZincFluxError
 from .models import CommandResult, Problem
 
 # A region counts as silent after this multiple of its latest reply time.
@@ -53,6 +51,10 @@ _OVERLOAD_DURATION_S = 1
 MAX_OVERLOAD_WAIT_S = 5
 # Further ones are shed at once. Only callers that cannot block, such as coroutines, get this far.
 MAX_OVERLOAD_QUEUE_LENGTH = 16_384
+# A shorter run costs more than its commands do singly.
+_MIN_RUN_LENGTH = 4
+# A run that has waited this long for its slots joins the queue of single commands.
+_MAX_RUN_WAIT_S = 0.25
 _BUSY_CHECK_INTERVAL_S = 0.02
 _IDLE_CHECK_INTERVAL_S = 2
 _ROUTE_REFRESH_INTERVAL_S = 2
@@ -67,52 +69,36 @@ class _RouteTable(BaseModel):
     later_replicas: dict[int, list[int]] = {}
 
 
-@dataclass(slots=True, eq=False)
-class Submission:
-    """A command that has no final result yet."""
+class Receiver(Protocol):
+    """Takes the final results."""
 
-    region: int
-    key: int
-    message: bytes
-    get_count: int
-    # The dispatcher does not use it.
-    recipient: object
-    result: CommandResult | ZincFluxError | None = None
-    start_time: float = 0
-    retry_deadline: float = 0
-    send_time: float = 0
-    # The nodes at which an attempt is open.
-    urls: tuple[str, ...] = ()
-    failures: FailedAttempts | None = None
+    def complete_commands(self, commands: list[Submission], result: Result) -> None: ...
 
-    def record_error(self, url: str, error: Exception) -> FailedAttempts:
-        self.failures = self.failures or FailedAttempts(UUID(int=self.key), is_final_for_command)
-        self.failures.record_error(url, error)
-        return self.failures
+    def complete_run(self, run: Run, positions: range, result: Result) -> None: ...
 
-    def is_expired(self, now: float, *, is_region_overloaded: bool) -> bool:
-        """Returns whether the command must leave its region's queue unsent."""
-        return now >= self.retry_deadline or (
-            is_region_overloaded
-            and now >= self.start_time + MAX_OVERLOAD_WAIT_S
-            and not (self.failures and self.failures.may_have_executed)
-        )
 
-    def build_failure(self) -> ZincFluxError:
-        detail = f"the command was not sent, because region {self.region} is behind"
-        return self.failures.error if self.failures else OverloadedError(detail)
+def _is_expired(command: Submission, now: float, *, is_region_overloaded: bool) -> bool:
+    """Returns whether `command` must leave its region's queue unsent."""
+    return now >= command.retry_deadline or (
+        is_region_overloaded
+        and now >= command.start_time + MAX_OVERLOAD_WAIT_S
+        and not (command.failures and command.failures.may_have_executed)
+    )
 
 
 @dataclass(slots=True)
 class _Region:
     id: int
-    target: Connection[Submission]
+    target: Connection
     # The commands with an open attempt, as an ordered set.
     commands: dict[Submission, None] = field(default_factory=dict)
+    # The runs with open commands, likewise.
+    runs: dict[Run, None] = field(default_factory=dict)
     window: Window = field(default_factory=Window)
     # Commands that wait for a slot. Those that have had an attempt go first.
     retry_queue: deque[Submission] = field(default_factory=deque)
     new_queue: deque[Submission] = field(default_factory=deque)
+    run_queue: deque[Run] = field(default_factory=deque)
     overload_end_time: float = -math.inf
     # Since when the region has owed a result without giving one.
     silence_start: float = math.inf
@@ -127,7 +113,25 @@ class _Region:
     probe_count: int = 0
 
     def is_idle(self) -> bool:
-        return not (self.commands or self.retry_queue or self.new_queue)
+        return not (self.has_open_attempts() or self.has_queued_commands())
+
+    def has_queued_commands(self) -> bool:
+        return bool(self.retry_queue or self.new_queue or self.run_queue)
+
+    def has_open_attempts(self) -> bool:
+        return bool(self.commands or self.runs)
+
+    def split_runs(self) -> None:
+        """Moves the open commands of the runs to `commands`, so that they can be repeated."""
+        for run in self.runs:
+            commands = run.detach_open_commands()
+            run.detached_commands.update({command.position: command for command in commands})
+            self.commands.update(dict.fromkeys(commands))
+        self.runs.clear()
+
+    def list_stragglers(self) -> deque[Submission]:
+        self.split_runs()
+        return deque(self.commands)
 
     def is_silent(self, now: float) -> bool:
         factor = 1 << min(self.failure_count // _FAILURES_PER_DOUBLING, 8)
@@ -136,18 +140,22 @@ class _Region:
 
 
 class Dispatcher:
-    """Runs on one event loop, and passes each final result to `complete`."""
+    """Runs on one event loop, and serves either commands or reads."""
 
     def __init__(
         self,
         settings: Settings,
         http_client: httpx.AsyncClient,
-        complete: Callable[[list[Submission], CommandResult | ZincFluxError], None],
+        receiver: Receiver,
+        *,
+        has_reads: bool,
     ) -> None:
+        self.has_reads = has_reads
         self._settings = settings
         self._http_client = http_client
-        self._complete = complete
-        self._connections: dict[str, Connection[Submission]] = {}
+        self._complete = receiver.complete_commands
+        self._complete_run = receiver.complete_run
+        self._connections: dict[str, Connection] = {}
         self._regions: dict[int, _Region] = {}
         # The regions that have had commands since the last check.
         self._busy_regions: dict[int, _Region] = {}
@@ -178,6 +186,31 @@ class Dispatcher:
                     region.new_queue.append(command)
                     self._mark_busy(region)
 
+    def submit_run(self, run: Run) -> None:
+        now, count = time.monotonic(), len(run.messages)
+        region = self._regions.get(run.region) or self._add_region(run.region)
+        run.is_open = bytearray(b"\1" * count)
+        run.start_time, run.retry_deadline = now, now + self._settings.retry_timeout_s
+        if not (self.has_reads or run.get_counts or count < _MIN_RUN_LENGTH):
+            if not region.has_queued_commands() and self._start_run(now, region, run):
+                return
+            if region.target.accepts_runs():
+                region.run_queue.append(run)
+                self._mark_busy(region)
+                return
+        self.submit_commands(run.detach_open_commands())
+
+    def _start_run(self, now: float, region: _Region, run: Run) -> bool:
+        """Returns false if `run` must wait."""
+        count = len(run.messages)
+        if count > region.window.count_free_slots() or not region.target.accepts_runs():
+            return False
+        self._occupy_slots(now, region, count)
+        region.runs[run] = None
+        run.send_time, run.urls = now, (region.target.url,)
+        region.target.send_run(now, run)
+        return True
+
     def fail_commands(self) -> None:
         """Ends every command, because the client is closing."""
         regions = list(self._regions.values())
@@ -185,12 +218,18 @@ class Dispatcher:
         self._busy_regions.clear()
         started_commands = list(self._retry_timers)
         for region in regions:
+            region.split_runs()
             started_commands += [*region.commands, *region.retry_queue]
+            for run in region.run_queue:
+                region.new_queue += run.detach_open_commands()
             for command in region.new_queue:
                 self._complete([command], ClientClosedError())
         for command in started_commands:
             command.urls = ()
-            self._complete([command], OutcomeUnknownError(UUID(int=command.key)))
+            error = (
+                ClientClosedError() if self.has_reads else OutcomeUnknownError(command.get_key())
+            )
+            self._complete([command], error)
         for timer in filter(None, [self._check_timer, *self._retry_timers.values()]):
             timer.cancel()
 
@@ -201,12 +240,19 @@ class Dispatcher:
 
     def _send_queued_commands(self, now: float, region: _Region) -> None:
         """Fills the window from the queues, and fails the expired commands at their heads."""
+        while region.run_queue:
+            run = region.run_queue[0]
+            if now >= min(run.start_time + _MAX_RUN_WAIT_S, run.retry_deadline):
+                region.new_queue += run.detach_open_commands()
+            elif region.retry_queue or region.new_queue or not self._start_run(now, region, run):
+                break
+            region.run_queue.popleft()
         is_overloaded = now < region.overload_end_time
         commands: list[Submission] = []
         free_count = region.window.count_free_slots()
         for queue in (region.retry_queue, region.new_queue):
             while queue:
-                if queue[0].is_expired(now, is_region_overloaded=is_overloaded):
+                if _is_expired(queue[0], now, is_region_overloaded=is_overloaded):
                     command = queue.popleft()
                     self._complete([command], command.build_failure())
                 elif len(commands) < free_count:
@@ -218,12 +264,15 @@ class Dispatcher:
     def _start_commands(self, now: float, region: _Region, commands: list[Submission]) -> None:
         if not commands:
             return
-        if not region.commands:
-            region.silence_start = min(region.silence_start, now)
-            self._mark_busy(region)
-        region.window.occupied_count += len(commands)
+        self._occupy_slots(now, region, len(commands))
         region.commands.update(dict.fromkeys(commands))
         self._send_attempts(now, region, commands)
+
+    def _occupy_slots(self, now: float, region: _Region, count: int) -> None:
+        if not region.has_open_attempts():
+            region.silence_start = min(region.silence_start, now)
+            self._mark_busy(region)
+        region.window.occupied_count += count
 
     def _send_attempts(self, now: float, region: _Region, commands: list[Submission]) -> None:
         urls = (region.target.url,)
@@ -238,10 +287,36 @@ class Dispatcher:
         url = next(iter(self._replica_urls.get(region_id, [])), self._default_url)
         return self._regions.setdefault(region_id, _Region(region_id, self._get_connection(url)))
 
-    def _get_connection(self, url: str) -> Connection[Submission]:
+    def _get_connection(self, url: str) -> Connection:
         if url not in self._connections:
             self._connections[url] = Connection(url, self._http_client, self)
         return self._connections[url]
+
+    def finish_run(self, url: str, run: Run, positions: range, outcome: Outcome) -> None:
+        """Skips the `positions` whose first attempt already has an outcome."""
+        now, region = time.monotonic(), self._regions.get(run.region)
+        if not region:
+            return
+        start, stop, count = positions.start, positions.stop, len(positions)
+        if isinstance(outcome, CommandResult) and run.is_open.count(1, start, stop) == count:
+            run.is_open[start:stop] = bytes(count)
+            if 1 not in run.is_open:
+                del region.runs[run]
+            self._record_results(now, region, url, count, run.send_time)
+            self._complete_run(run, positions, outcome)
+            if region.has_queued_commands():
+                self._send_queued_commands(now, region)
+            return
+        commands = []
+        for position in positions:
+            if run.is_open[position]:
+                commands.append(run.detach_command(position))
+                region.commands[commands[-1]] = None
+            elif command := run.detached_commands.pop(position, None):
+                commands.append(command)
+        if 1 not in run.is_open:
+            region.runs.pop(run, None)
+        self.finish_attempts(url, commands, outcome)
 
     def finish_attempts(self, url: str, commands: list[Submission], outcome: Outcome) -> None:
         now = time.monotonic()
@@ -251,13 +326,13 @@ class Dispatcher:
             if not open_commands:
                 continue
             region = self._regions[region_id]
-            if isinstance(outcome, CommandResult):
+            if isinstance(outcome, (CommandResult, bytes, NoStreamError)):
                 self._finish_commands(now, region, url, open_commands, outcome)
             else:
                 for command in open_commands:
                     if error := self._handle_failure(now, region, command, url, outcome):
                         self._finish_commands(now, region, url, [command], error)
-            if region.new_queue or region.retry_queue:
+            if region.has_queued_commands():
                 self._send_queued_commands(now, region)
 
     def _finish_commands(
@@ -266,17 +341,22 @@ class Dispatcher:
         region: _Region,
         url: str,
         commands: list[Submission],
-        result: CommandResult | ZincFluxError,
+        result: Result,
     ) -> None:
         for command in commands:
             del region.commands[command]
             command.urls = ()
-        region.silence_start = now if region.commands else math.inf
-        region.failure_count, region.reply_duration_s = 0, now - commands[-1].send_time
-        region.window.record_results(now, len(commands), region.reply_duration_s)
+        self._record_results(now, region, url, len(commands), commands[-1].send_time)
+        self._complete(commands, result)
+
+    def _record_results(
+        self, now: float, region: _Region, url: str, count: int, send_time: float
+    ) -> None:
+        region.silence_start = now if region.has_open_attempts() else math.inf
+        region.failure_count, region.reply_duration_s = 0, now - send_time
+        region.window.record_results(now, count, region.reply_duration_s)
         if region.stragglers and url != region.target.url:
             region.indirect_result_time = now
-        self._complete(commands, result)
 
     def _handle_failure(
         self,
@@ -288,7 +368,7 @@ class Dispatcher:
     ) -> ZincFluxError | None:
         """Returns the error if it is the region's answer, and otherwise deals with `command`."""
         error = build_error(outcome) if isinstance(outcome, Problem) else outcome
-        failures = command.record_error(url, error)
+        failures = command.record_error(url, error, is_read=self.has_reads)
         if not failures.is_retryable:
             return failures.error
         command.urls = tuple(other for other in command.urls if other != url)
@@ -303,7 +383,7 @@ class Dispatcher:
             return None
         command.urls = ()
         del region.commands[command]
-        if is_refused and not region.commands:
+        if is_refused and not region.has_open_attempts():
             region.silence_start = math.inf
         # A region that cannot retain more read values still executes the other commands.
         is_congested = is_refused or (is_overloaded and not command.get_count)
@@ -345,7 +425,7 @@ class Dispatcher:
                 leader.connect(time.monotonic())
                 target = self._connections[url] if leader.is_suspected else leader
                 if target is not region.target:
-                    region.target, region.stragglers = target, deque(region.commands)
+                    region.target, region.stragglers = target, region.list_stragglers()
 
     def _change_target(self, now: float, region: _Region) -> None:
         """Tries the replicas in turn, because they learn of a new leader first, then any node."""
@@ -362,7 +442,7 @@ class Dispatcher:
             if not region.target.is_suspected:
                 break
         region.silence_start, region.probe_count = now, 0
-        region.stragglers = deque(region.commands)
+        region.stragglers = region.list_stragglers()
         self._refresh_routes()
 
     def _schedule_check(self, *, is_busy: bool) -> None:
@@ -380,7 +460,7 @@ class Dispatcher:
         for connection in list(self._connections.values()):
             connection.check_silence(due_time)
         for region in list(self._busy_regions.values()):
-            if region.commands and region.is_silent(due_time):
+            if region.has_open_attempts() and region.is_silent(due_time):
                 self._change_target(now, region)
             self._repeat_stragglers(now, region)
             self._send_queued_commands(now, region)
@@ -403,7 +483,9 @@ class Dispatcher:
                 if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:
                     return
                 region.probe_count += 1
-                command.record_error(urls[-1], TimeoutError("the node is silent"))
+                command.record_error(
+                    urls[-1], TimeoutError("the node is silent"), is_read=self.has_reads
+                )
                 self._send_attempts(now, region, [command])
             region.stragglers.popleft()
 

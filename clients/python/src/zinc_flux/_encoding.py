@@ -1,31 +1,39 @@
-"""The binary messages of the command stream, which `docs/command-stream.md` specifies."""
+"""The binary messages of command and read streams, which `docs/command-stream.md` specifies."""
 
 import base64
 import functools
 import struct
-import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 from uuid import UUID
 
-from pydantic import BaseModel
+from pydantic import BaseModel, TypeAdapter
 
 from . import operations as types
-from .models import CommandResult, OperationOutput, Problem
+from .models import (
+    AccountState,
+    CommandResult,
+    MadeOffer,
+    OperationOutput,
+    Problem,
+    ReceivedOffer,
+    StateEntry,
+)
 from .operations import Account, Cell, Entry, OfferedEntry, Operation
 
 MAX_BODY_BYTES = 2 << 20
 # A command of this size still fits in a batch.
 MAX_COMMAND_BYTES = MAX_BODY_BYTES - len('{"commands":[]}')
+MAX_READ_BYTES = 4 << 10
 PING = bytes(4)
 
 _U8, _U16, _U32, _U64 = (struct.Struct(f"<{code}") for code in "BHIQ")
 _COMMAND_HEADER = struct.Struct("<II16s")
+_COMMAND_FIELD_BYTES = _COMMAND_HEADER.size - _U32.size
 _pack_cell, _pack_account = struct.Struct("<BI").pack, struct.Struct("<BQ").pack
-_APPLIED_TAG, _PROBLEM_TAG, _LEADER_TAG = range(3)
-_UUID_7_BITS = 0x7000_8000 << 48
-_UUID_RANDOM_MASK = 0x0FFF_3FFF_FFFF_FFFF_FFFF
+_APPLIED_TAG, _PROBLEM_TAG, _LEADER_TAG, _VALUE_TAG = range(4)
+_RECEIVED_OFFERS, _MADE_OFFERS = TypeAdapter(list[ReceivedOffer]), TypeAdapter(list[MadeOffer])
 
 
 class LeaderHint(BaseModel):
@@ -36,15 +44,10 @@ class LeaderHint(BaseModel):
 
 
 class Reply(NamedTuple):
-    """A node's message. `content` is None for the answer to a ping."""
+    """A node's message. `content` is None after a ping, and `bytes` for the value of a read."""
 
     index_ranges: list[range]
-    content: CommandResult | Problem | LeaderHint | None
-
-
-def build_key(random_bits: int) -> int:
-    """Returns a UUIDv7 with the current time and 74 of the 80 `random_bits`."""
-    return time.time_ns() // 1_000_000 << 80 | _UUID_7_BITS | random_bits & _UUID_RANDOM_MASK
+    content: CommandResult | Problem | LeaderHint | bytes | None
 
 
 class _Reader:
@@ -185,38 +188,121 @@ _LAYOUTS: list[tuple[type[Any], dict[str, _Field]]] = [
     ),
     (types.CancelOffer, {"account": _DECIMAL, "offer": _DECIMAL}),
 ]
-_Encoders = list[tuple[str, Callable[[Any], bytes]]]
 
 
-@functools.cache
-def _find_encoders(operation_type: type) -> tuple[bytes, _Encoders, int]:
-    """Returns the tag of an operation, the encoders of its fields, and its number of gets."""
+# The source of a field's encoding. A location avoids the call in the usual cases.
+_FIELD_SOURCE = "{name}(operation.{name})"
+_LOCATION_SOURCE = (
+    "pack_account(1, location.account) if type(location := operation.{name}) is Account else "
+    "pack_cell(0, location.cell) if type(location) is Cell else {name}(location)"
+)
+
+
+def _find_layout(operation_type: type) -> tuple[int, dict[str, _Field]]:
     for tag, (layout_type, fields) in enumerate(_LAYOUTS):
         if issubclass(operation_type, layout_type):
-            encoders = [(name, field.encode) for name, field in fields.items()]
-            return bytes([tag]), encoders, int(layout_type is types.Get)
+            return tag, fields
     raise TypeError(f"a command cannot contain an object of type {operation_type.__name__}")
+
+
+class _Encoders(dict[type, tuple[Callable[[Any], bytes], int]]):
+    """The encoder of each type of operation, and its number of gets."""
+
+    def __missing__(self, operation_type: type) -> tuple[Callable[[Any], bytes], int]:
+        """Compiles the layout, as `dataclass` does, because a loop over it takes twice as long."""
+        tag, fields = _find_layout(operation_type)
+        sources = [
+            (_LOCATION_SOURCE if field is _LOCATION else _FIELD_SOURCE).format(name=name)
+            for name, field in fields.items()
+        ]
+        namespace: dict[str, object] = {name: field.encode for name, field in fields.items()}
+        namespace |= {"pack_account": _pack_account, "Account": Account}
+        namespace |= {"pack_cell": _pack_cell, "Cell": Cell}
+        source = f"lambda operation: b''.join(({bytes([tag])!r}, {', '.join(sources)}))"
+        self[operation_type] = eval(source, namespace), int(issubclass(operation_type, types.Get))
+        return self[operation_type]
+
+
+_ENCODERS = _Encoders()
+
+
+def _check_fields(operation: object) -> None:
+    """Raises an error that names the first field which cannot be encoded."""
+    operation_type = type(operation)
+    for name, field in _find_layout(operation_type)[1].items():
+        try:
+            field.encode(getattr(operation, name))
+        except (struct.error, AttributeError, TypeError) as error:
+            detail = f"{operation_type.__name__}.{name} is {getattr(operation, name)!r:.80}"
+            raise ValueError(f"{detail}: {error}") from error
+
+
+def _check_region(region: object) -> None:
+    if not (isinstance(region, int) and 0 <= region < 1 << 32):
+        raise TypeError(f"region is {region!r}; expected an unsigned 32-bit int")
 
 
 def encode_command(region: int, key: int, operations: Sequence[Operation]) -> tuple[bytes, int]:
     """Returns the message of a command, and its number of `get` operations."""
-    if not (isinstance(region, int) and 0 <= region < 1 << 32):
-        raise TypeError(f"region is {region!r}; expected an unsigned 32-bit int")
-    parts, get_count = [], 0
-    for operation in operations:
-        operation_type: type = type(operation)
-        tag, encoders, added_count = _find_encoders(operation_type)
-        parts.append(tag)
-        get_count += added_count
-        for name, encode in encoders:
-            try:
-                parts.append(encode(getattr(operation, name)))
-            except (struct.error, AttributeError, TypeError) as error:
-                detail = f"{operation_type.__name__}.{name} is {getattr(operation, name)!r:.80}"
-                raise ValueError(f"{detail}: {error}") from error
-    body = b"".join(parts)
-    length = _COMMAND_HEADER.size - _U32.size + len(body)
-    return _COMMAND_HEADER.pack(length, region, key.to_bytes(16)) + body, get_count
+    body, get_count = b"", 0
+    try:
+        for operation in operations:
+            encode, added_count = _ENCODERS[type(operation)]
+            body += encode(operation)
+            get_count += added_count
+        header = _COMMAND_HEADER.pack(_COMMAND_FIELD_BYTES + len(body), region, key.to_bytes(16))
+    except (struct.error, AttributeError, TypeError):
+        _check_region(region)
+        for operation in operations:
+            _check_fields(operation)
+        raise
+    return header + body, get_count
+
+
+def read_command_key(message: bytes) -> UUID:
+    return UUID(bytes=_COMMAND_HEADER.unpack_from(message)[2])
+
+
+def encode_read(region: int, account: int | None, key: str | None) -> bytes:
+    """Returns the message that reads the entry `key`, or the whole account if that is None."""
+    _check_region(region)
+    try:
+        if key is None:
+            target = b"\0" + _U64.pack(account)
+        else:
+            target = b"\1" + _OWNER.encode(account) + _KEY.encode(key)
+    except struct.error:
+        raise TypeError(f"account is {account!r}; expected an unsigned 64-bit int") from None
+    return _encode_bytes(_U32.pack(region) + target)
+
+
+def decode_entry(value: bytes) -> StateEntry:
+    return _read_entry(_Reader(value))
+
+
+def _read_entry(reader: _Reader) -> StateEntry:
+    entry = StateEntry(version=reader.read_integer(_U64), value=b"")
+    # The constructor would take it for Base64.
+    entry.value = reader.read_bytes()
+    return entry
+
+
+def decode_account(value: bytes) -> AccountState:
+    reader = _Reader(value)
+    return AccountState(
+        region=reader.read_integer(_U32),
+        in_transit_to=reader.read_integer(_U32) if reader.read_integer(_U8) else None,
+        balances={
+            reader.read_bytes().decode(): reader.read_integer(_U64)
+            for _ in range(reader.read_integer(_U32))
+        },
+        state={
+            reader.read_bytes().decode(): _read_entry(reader)
+            for _ in range(reader.read_integer(_U32))
+        },
+        offers=_RECEIVED_OFFERS.validate_json(text) if (text := reader.read_bytes()) else [],
+        made_offers=_MADE_OFFERS.validate_json(text) if (text := reader.read_bytes()) else [],
+    )
 
 
 def convert_to_json(message: bytes) -> dict[str, Any]:
@@ -248,6 +334,9 @@ def take_replies(data: bytearray) -> list[Reply]:
 
 def _decode_reply(reader: _Reader) -> Reply:
     tag = reader.read_integer(_U8) if reader.data else None
+    if tag == _VALUE_TAG:
+        index = reader.read_integer(_U64)
+        return Reply([range(index, index + 1)], reader.data[reader.offset :])
     if tag not in {_APPLIED_TAG, _PROBLEM_TAG, _LEADER_TAG}:
         return Reply([], None)
     index_ranges = []

@@ -1,4 +1,4 @@
-"""The connections and the thread that a client has in each process.
+"""The connections and the threads that a client has in each process.
 
 Invariant: a forked process never uses or closes those that it inherits. Two processes on one socket
 would read each other's responses, and an inherited lock may stay locked forever.
@@ -38,27 +38,28 @@ class ProcessResources:
     def __init__(self, settings: Settings) -> None:
         self.transport = Transport(settings)
         self._settings = settings
-        self._worker: Worker | None = None
+        # The worker of the commands and that of the reads, by `has_reads`.
+        self._workers: dict[bool, Worker] = {}
         self._lock = threading.RLock()
 
-    def get_worker(self) -> Worker:
+    def get_worker(self, *, has_reads: bool) -> Worker:
         """Starts the worker at the first call."""
-        if self._worker:
-            return self._worker
+        if worker := self._workers.get(has_reads):
+            return worker
         try:
-            return self._start_worker()
+            return self._start_worker(has_reads=has_reads)
         except BaseException:
             release_leaked_lock(self._lock)
             raise
 
-    def _start_worker(self) -> Worker:
+    def _start_worker(self, *, has_reads: bool) -> Worker:
         with self._lock:
             if self.transport.http_client.is_closed:
                 raise ClientClosedError
-            if not self._worker:
-                self._worker = Worker(self._settings)
-                weakref.finalize(self, _stop_worker, self._worker, get_process_id()).atexit = False
-            return self._worker
+            if has_reads not in self._workers:
+                worker = self._workers[has_reads] = Worker(self._settings, has_reads=has_reads)
+                weakref.finalize(self, _stop_worker, worker, get_process_id()).atexit = False
+            return self._workers[has_reads]
 
     def close(self) -> None:
         try:
@@ -67,9 +68,10 @@ class ProcessResources:
         except BaseException:
             release_leaked_lock(self._lock)
             raise
-        if self._worker:
-            self._worker.stop()
-            self._worker.join()
+        for worker in self._workers.values():
+            worker.stop()
+        for worker in self._workers.values():
+            worker.join()
 
 
 def _stop_worker(worker: Worker, owner_id: ProcessId) -> None:

@@ -6,51 +6,47 @@ of each caller's event loop.
 
 import asyncio
 import contextlib
+import itertools
 import logging
-import random
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import cast
-from uuid import UUID
+from typing import Any, cast
 
 import httpx
 
 from ._connection import cancel_until_done
-from ._dispatcher import Dispatcher, Submission
-from ._encoding import MAX_COMMAND_BYTES, build_key, encode_command
+from ._dispatcher import Dispatcher
 from ._interrupts import create_future, release_leaked_lock
+from ._preparation import EncodedCommand
+from ._submission import Result, Run, Submission
 from ._transport import ATTEMPT_TIMEOUT_S, Settings
-from .errors import ApiError, ClientClosedError, ZincFluxError
-from .models import CommandResult, Problem
-from .operations import Operation
+from .errors import ClientClosedError, ZincFluxError
 
 # A thread that submits more waits, which bounds memory and keeps keys from growing old unsent.
 MAX_PENDING_COUNT = 16_384
 # Beyond it, a region may still hold that limit divided by this, up to twice the limit in total.
 _RESERVE_DIVISOR = 64
 
-# `execute_commands` encodes this many commands while the thread sends the previous ones.
-_GROUP_LENGTH = 512
-
-AnyFuture = Future[CommandResult] | asyncio.Future[CommandResult]
-CommandArguments = tuple[int, UUID | None, Sequence[Operation]]
+AnyFuture = Future[Any] | asyncio.Future[Any]
 
 
 @dataclass(slots=True)
-class _Group:
+class _Batch:
     """Commands that share one future, which costs more than a command."""
 
+    # An accepted command gets its result from the thread.
+    results: list[Result] = field(default_factory=list)
     unanswered_count: int = 0
     future: Future[None] = field(default_factory=create_future)
 
 
 class Worker:
-    """Starts a thread, which ends after `stop`."""
+    """Starts a thread, which ends after `stop`. It serves either commands or reads."""
 
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, *, has_reads: bool) -> None:
         self._http_client = httpx.AsyncClient(
             auth=settings.world_pin,
             headers=settings.headers,
@@ -59,103 +55,83 @@ class Worker:
             timeout=ATTEMPT_TIMEOUT_S,
             limits=httpx.Limits(max_connections=None),
         )
-        self._dispatcher = Dispatcher(settings, self._http_client, self._complete_commands)
+        self._dispatcher = Dispatcher(settings, self._http_client, self, has_reads=has_reads)
         self._loop = asyncio.new_event_loop()
         self._stop_signal = asyncio.Event()
         self._lock = threading.RLock()
         self._has_capacity = threading.Condition(self._lock)
-        self._submissions: list[Submission] = []
+        self._submissions: list[Submission | Run] = []
         self._pending_count = 0
-        self._pending_counts_by_region = Counter[int]()
+        self._pending_counts_by_region = defaultdict[int, int](int)
         self._is_stopping = False
-        # `os.urandom` releases the GIL, so the thread would wake for every command.
-        self._key_generator = random.Random()
         self._completions: list[Submission] = []
+        self._run_completions: list[tuple[Run, range, Result]] = []
         self._thread = threading.Thread(target=self._run_thread, name="zinc-flux", daemon=True)
-        self._thread.start()
+        try:
+            self._thread.start()
+        except RuntimeError:
+            self._loop.close()
+            raise
 
-    def submit_command(
-        self, region: int, key: UUID | None, operations: Sequence[Operation], future: AnyFuture
-    ) -> None:
-        command = self._create_submission(region, key, operations, future)
-        if command.result:
-            _resolve_futures([command])
-        elif not self._enqueue_commands([command], may_block=isinstance(future, Future)):
+    def submit_command(self, command: EncodedCommand, future: AnyFuture) -> None:
+        if isinstance(command, ZincFluxError):
+            future.set_exception(command)
+        elif not self._enqueue(Submission(*command, future), 1, isinstance(future, Future)):
             raise ClientClosedError
 
-    def execute_commands(
-        self, arguments: Sequence[CommandArguments]
-    ) -> list[CommandResult | ZincFluxError]:
-        submissions: list[Submission] = []
-        futures = []
-        for start in range(0, len(arguments), _GROUP_LENGTH):
-            group = _Group()
-            commands = [
-                self._create_submission(region, key, operations, group)
-                for region, key, operations in arguments[start : start + _GROUP_LENGTH]
-            ]
-            submissions += commands
-            commands = [command for command in commands if command.result is None]
-            group.unanswered_count = len(commands)
-            accepted_count = self._enqueue_commands(commands, may_block=True)
-            if accepted_count < len(commands):
-                # The thread gives each accepted command a result before it ends.
-                self.join()
-            elif commands:
-                futures.append(group.future)
-        for future in futures:
-            future.result()
-        return [command.result or ClientClosedError() for command in submissions]
+    def execute_commands(self, commands: Iterable[EncodedCommand]) -> list[Result]:
+        """The caller's iterators may raise, so they are exhausted before any command is sent."""
+        batch, runs, open_runs = _Batch(), list[Run](), dict[int, Run]()
+        max_run_length = max(1, MAX_PENDING_COUNT // _RESERVE_DIVISOR)
+        results, closed_error = batch.results, ClientClosedError()
+        for command in commands:
+            if isinstance(command, ZincFluxError):
+                results.append(command)
+                continue
+            region, message, get_count = command
+            run = open_runs.get(region)
+            if not run or len(run.messages) == max_run_length:
+                run = open_runs[region] = Run(region, batch)
+                runs.append(run)
+            if get_count:
+                run.get_counts[len(run.messages)] = get_count
+            run.messages.append(message)
+            run.batch_indexes.append(len(results))
+            results.append(closed_error)
+        batch.unanswered_count = sum(len(run.messages) for run in runs)
+        if not all(self._enqueue(run, len(run.messages), True) for run in runs):
+            # The thread gives each accepted command a result before it ends.
+            self.join()
+        elif runs:
+            batch.future.result()
+        return results
 
-    def _create_submission(
-        self, region: int, key: UUID | None, operations: Sequence[Operation], recipient: object
-    ) -> Submission:
-        """The result of a command that cannot be sent is already set."""
-        try:
-            key_bits = _parse_key(key) if key else build_key(self._key_generator.getrandbits(80))
-            message, get_count = encode_command(region, key_bits, operations)
-        except Exception as cause:  # The encoder reads the attributes of arbitrary objects.
-            detail = f"the command cannot be encoded: {cause}"
-            error = ApiError(Problem(status=400, code="bad_request", detail=detail))
-            error.__cause__ = cause
-        else:
-            if len(message) <= MAX_COMMAND_BYTES:
-                return Submission(region, key_bits, message, get_count, recipient)
-            detail = f"the command has {len(message)} bytes; the limit is {MAX_COMMAND_BYTES}"
-            error = ApiError(Problem(status=413, code="payload_too_large", detail=detail))
-        return Submission(0, 0, b"", 0, recipient, error)
-
-    def _enqueue_commands(self, commands: list[Submission], *, may_block: bool) -> int:
-        """Returns how many of `commands` it has accepted before the client was closed."""
-        offset = 0
+    def _enqueue(self, submission: Submission | Run, count: int, may_block: bool) -> bool:
+        """Returns false if the client was closed before it accepted these `count` commands."""
+        region = submission.region
         try:
             with self._lock:
-                while offset < len(commands):
-                    region = commands[offset].region
-                    while may_block and self._is_full(region) and not self.is_current():
-                        self._has_capacity.wait()
-                    if self._is_stopping:
-                        break
-                    free_count = max(1, MAX_PENDING_COUNT - self._pending_count)
-                    accepted_commands = commands[offset : offset + free_count]
-                    offset += len(accepted_commands)
-                    # In this order, an interrupt cannot leave a queued command without a wake-up.
-                    if not self._submissions:
-                        self._loop.call_soon_threadsafe(self._take_submissions)
-                    self._pending_count += len(accepted_commands)
-                    self._submissions += accepted_commands
-                    self._pending_counts_by_region.update(
-                        [each.region for each in accepted_commands]
-                    )
+                while may_block and self._is_full(region, count) and not self.is_current():
+                    self._has_capacity.wait()
+                if self._is_stopping:
+                    return False
+                # In this order, an interrupt cannot leave a queued command without a wake-up.
+                if not self._submissions:
+                    self._loop.call_soon_threadsafe(self._take_submissions)
+                self._pending_count += count
+                self._pending_counts_by_region[region] += count
+                self._submissions += (submission,)
         except BaseException:
             release_leaked_lock(self._lock)
             raise
-        return offset
+        return True
 
-    def _is_full(self, region: int) -> bool:
-        return self._pending_count >= MAX_PENDING_COUNT and (
-            self._pending_counts_by_region[region] >= MAX_PENDING_COUNT // _RESERVE_DIVISOR
-            or self._pending_count >= 2 * MAX_PENDING_COUNT
+    def _is_full(self, region: int, added_count: int) -> bool:
+        total_count = self._pending_count + added_count
+        return total_count > MAX_PENDING_COUNT and (
+            self._pending_counts_by_region[region] + added_count
+            > MAX_PENDING_COUNT // _RESERVE_DIVISOR
+            or total_count > 2 * MAX_PENDING_COUNT
         )
 
     def is_current(self) -> bool:
@@ -190,32 +166,46 @@ class Worker:
 
     def _take_submissions(self) -> None:
         with self._lock:
-            commands, self._submissions = self._submissions, []
-        self._dispatcher.submit_commands(commands)
+            submissions, self._submissions = self._submissions, []
+        for kind, group in itertools.groupby(submissions, type):
+            if kind is Run:
+                for run in group:
+                    self._dispatcher.submit_run(cast(Run, run))
+            else:
+                self._dispatcher.submit_commands(cast(list[Submission], list(group)))
 
-    def _complete_commands(
-        self, commands: list[Submission], result: CommandResult | ZincFluxError
-    ) -> None:
-        if not self._completions:
-            self._loop.call_soon(self._deliver_results)
+    def complete_commands(self, commands: list[Submission], result: Result) -> None:
+        self._schedule_delivery()
         for command in commands:
             command.result = result
         self._completions += commands
 
+    def complete_run(self, run: Run, positions: range, result: Result) -> None:
+        self._schedule_delivery()
+        self._run_completions.append((run, positions, result))
+
+    def _schedule_delivery(self) -> None:
+        if not (self._completions or self._run_completions):
+            self._loop.call_soon(self._deliver_results)
+
     def _deliver_results(self) -> None:
         completions, self._completions = self._completions, []
+        run_completions, self._run_completions = self._run_completions, []
         completed_counts = Counter([command.region for command in completions])
+        for run, positions, _ in run_completions:
+            completed_counts[run.region] += len(positions)
         with self._lock:
-            self._pending_count -= len(completions)
-            self._pending_counts_by_region.subtract(completed_counts)
+            for region, count in completed_counts.items():
+                self._pending_count -= count
+                self._pending_counts_by_region[region] -= count
             self._has_capacity.notify_all()
+        for run, positions, result in run_completions:
+            _store_results(run, positions.start, positions.stop, result)
         by_loop: dict[asyncio.AbstractEventLoop | None, list[Submission]] = defaultdict(list)
         for completion in completions:
-            recipient = completion.recipient
-            if isinstance(recipient, _Group):
-                recipient.unanswered_count -= 1
-                if not recipient.unanswered_count:
-                    recipient.future.set_result(None)
+            recipient, position = completion.recipient, completion.position
+            if isinstance(recipient, Run):
+                _store_results(recipient, position, position + 1, cast(Result, completion.result))
             elif isinstance(recipient, asyncio.Future):
                 by_loop[recipient.get_loop()].append(completion)
             else:
@@ -230,11 +220,14 @@ class Worker:
                 loop.call_soon_threadsafe(_resolve_futures, by_loop[loop])
 
 
-def _parse_key(key: object) -> int:
-    try:
-        return (key if isinstance(key, UUID) else UUID(str(key))).int
-    except ValueError:
-        raise ValueError(f"key is {key!r}; expected a UUID") from None
+def _store_results(run: Run, start: int, stop: int, result: Result) -> None:
+    batch = cast(_Batch, run.recipient)
+    results = batch.results
+    for index in run.batch_indexes[start:stop]:
+        results[index] = result
+    batch.unanswered_count -= stop - start
+    if not batch.unanswered_count:
+        batch.future.set_result(None)
 
 
 def _resolve_futures(commands: list[Submission]) -> None:
@@ -244,6 +237,6 @@ def _resolve_futures(commands: list[Submission]) -> None:
             if isinstance(result, ZincFluxError):
                 future.set_exception(result)
             else:
-                future.set_result(cast(CommandResult, result))
+                future.set_result(result)
         except asyncio.InvalidStateError:
             pass  # The caller's task was cancelled.

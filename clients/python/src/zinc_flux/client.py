@@ -6,18 +6,21 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar, cast
 from uuid import UUID
 
 from pydantic import BaseModel
 
-from ._encoding import build_key
 from ._interrupts import create_future
+from ._keys import generate_command_key
+from ._preparation import prepare_command
 from ._process import ProcessResources, get_process_id
+from ._reads import read_accounts, read_entries
 from ._transport import Request, Settings, Transport
 from ._worker import Worker
+from .command import Command
 from .errors import ClientClosedError, FeedGapError, UnavailableError, ZincFluxError
 from .models import (
     AccountState,
@@ -53,18 +56,13 @@ class _ClusterFile(BaseModel, hide_input_in_errors=True):
     nodes: list[_ClusterNode]
 
 
-def generate_command_key() -> UUID:
-    """Returns a new idempotency key: a UUIDv7."""
-    return UUID(int=build_key(int.from_bytes(os.urandom(10))))
+Value = TypeVar("Value")
 
 
-@dataclass(frozen=True)
-class Command:
-    """One command of a batch. Executing the same object again is a safe retry."""
-
-    region: int
-    operations: Sequence[Operation]
-    key: UUID = field(default_factory=generate_command_key)
+def _get_only_value(results: Sequence[Value | ZincFluxError]) -> Value:
+    if isinstance(result := results[0], ZincFluxError):
+        raise result
+    return result
 
 
 class Client:
@@ -138,7 +136,7 @@ class Client:
         unless `region` has fewer than 256.
         """
         future: Future[CommandResult] = create_future()
-        self._get_worker().submit_command(region, key, tuple(operations), future)
+        self._get_worker().submit_command(prepare_command(region, key, operations), future)
         return future
 
     async def execute_command_async(
@@ -146,7 +144,7 @@ class Client:
     ) -> CommandResult:
         """Is `execute_command` for asyncio. A cancelled call may still take effect."""
         future: asyncio.Future[CommandResult] = asyncio.get_running_loop().create_future()
-        self._get_worker().submit_command(region, key, tuple(operations), future)
+        self._get_worker().submit_command(prepare_command(region, key, operations), future)
         return await future
 
     def execute_commands(self, commands: Iterable[Command]) -> list[CommandResult | ZincFluxError]:
@@ -155,10 +153,10 @@ class Client:
         Each element is what `execute_command` would return or raise for that command.
         """
         self._check_may_wait()
-        worker = self._get_worker()
-        # The caller's iterators may raise, so they are exhausted before any command is sent.
-        arguments = [(each.region, each.key, tuple(each.operations)) for each in commands]
-        return worker.execute_commands(arguments)
+        results = self._get_worker().execute_commands(
+            prepare_command(each.region, each._key, each.operations) for each in commands
+        )
+        return cast(list[CommandResult | ZincFluxError], results)
 
     def _get_resources(self) -> ProcessResources:
         """It takes no lock, because a fork may have copied a locked one."""
@@ -174,7 +172,7 @@ class Client:
         return self._get_resources().transport
 
     def _get_worker(self) -> Worker:
-        return self._get_resources().get_worker()
+        return self._get_resources().get_worker(has_reads=False)
 
     def _check_may_wait(self) -> None:
         if self._get_worker().is_current():
@@ -182,8 +180,16 @@ class Client:
 
     def get_account(self, region: int, account: int) -> AccountState:
         """Reads `account` linearizably. Status 404 means that `region` does not hold it."""
-        request = Request("GET", f"accounts/{account:d}", region)
-        return self._transport.fetch_model(AccountState, request)
+        return _get_only_value(self.get_accounts([(region, account)]))
+
+    def get_accounts(
+        self, accounts: Iterable[tuple[int, int]]
+    ) -> list[AccountState | ZincFluxError]:
+        """Returns what `get_account` would return or raise, for each region and account.
+
+        The reads are concurrent, and do not form one snapshot.
+        """
+        return read_accounts(self._get_resources(), accounts)
 
     def locate_account(self, account: int, *, region_hint: int | None = None) -> AccountState:
         """Finds `account`, in transit too. `region_hint` spares a read of the registry."""
@@ -203,11 +209,18 @@ class Client:
         )
         return self._transport.fetch_model(CellRange, request)
 
-    def read_state(self, region: int, key: str) -> StateEntry:
-        """Reads the region's own application state. Status 404 means that `key` is absent."""
-        return self._transport.fetch_model(
-            StateEntry, Request("GET", "state", region, {"key": key})
-        )
+    def read_state(self, region: int, key: str, *, account: int | None = None) -> StateEntry:
+        """Reads an entry of `account`, or of the region's own state, linearizably.
+
+        Status 404 with the code `not_found` means that `key` is absent.
+        """
+        return _get_only_value(self.read_states([(region, account, key)]))
+
+    def read_states(
+        self, entries: Iterable[tuple[int, int | None, str]]
+    ) -> list[StateEntry | ZincFluxError]:
+        """Is `get_accounts` for entries, each given by its region, its account or None, and key."""
+        return read_entries(self._get_resources(), entries)
 
     def list_regions(self) -> list[Region]:
         """Returns the state of every region. It may lag."""
