@@ -116,6 +116,16 @@ def test_streamed_reads_equal_plain_ones(client: zf.Client) -> None:
     assert client.read_state(0, "épée", account=1) == entries[0]
 
 
+def test_lists_the_accounts_of_a_region_in_pages(client: zf.Client) -> None:
+    sources = [zf.Source(zf.Account(account), "ore", account, "test") for account in range(1, 2501)]
+    results = client.execute_commands([zf.Command(0, [source]) for source in sources])
+    assert set(map(type, results)) == {zf.CommandResult}
+    page = client.list_accounts(0, after=1, limit=2)
+    assert ([each.account for each in page.accounts], page.next_after) == ([2, 3], 3)
+    balances = [(each.account, each.balances["ore"]) for each in client.iterate_accounts(0)]
+    assert balances == [(account, account) for account in range(1, 2501)]
+
+
 def test_distant_accounts_trade_transfer_and_close(client: zf.Client) -> None:
     client.execute_command(0, [zf.Move(zf.Cell(1), zf.Account(2), "ore", 5), zf.Carry(2, 3)])
     offer = zf.Offer(1, 9, to_account=2, give_entries=[zf.Entry("sword")], take={"ore": 3})

@@ -14,7 +14,9 @@ from .errors import (
     ZincFluxError,
 )
 from .models import (
+    AccountPage,
     AccountState,
+    AccountSummary,
     Audit,
     CellRange,
     CommandResult,
@@ -53,7 +55,9 @@ from .upgrade import MemberVersion, NodeVersion, RestartCheck, RestartPlan, Upgr
 __all__ = [
     "AcceptOffer",
     "Account",
+    "AccountPage",
     "AccountState",
+    "AccountSummary",
     "ApiError",
     "Audit",
     "CancelOffer",

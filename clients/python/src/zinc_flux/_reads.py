@@ -68,7 +68,7 @@ def _execute_reads(
         raise ClientClosedError
     results: list[Result] = [NoStreamError()] * len(reads)
     if worker := _find_worker(resources):
-        results = worker.execute_commands(prepare_read(*read) for read in reads)
+        results = worker.execute_commands([(prepare_read(*read) for read in reads)])
     return list(map(convert_result, reads, results))
 
 

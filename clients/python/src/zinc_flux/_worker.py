@@ -79,8 +79,14 @@ class Worker:
         elif not self._enqueue(Submission(*command, future), 1, isinstance(future, Future)):
             raise ClientClosedError
 
-    def execute_commands(self, commands: Iterable[EncodedCommand]) -> list[Result]:
-        """The caller's iterators may raise, so they are exhausted before any command is sent."""
+    def execute_commands(self, groups: Iterable[Iterable[EncodedCommand]]) -> list[Result]:
+        """Exhausts each of `groups` before it sends any of its commands."""
+        batches = list(map(self._start_batch, groups))
+        for batch in batches:
+            batch.future.result()
+        return [result for batch in batches for result in batch.results]
+
+    def _start_batch(self, commands: Iterable[EncodedCommand]) -> _Batch:
         batch, runs, open_runs = _Batch(), list[Run](), dict[int, Run]()
         max_run_length = max(1, MAX_PENDING_COUNT // _RESERVE_DIVISOR)
         results, closed_error = batch.results, ClientClosedError()
@@ -103,8 +109,9 @@ class Worker:
             # The thread gives each accepted command a result before it ends.
             self.join()
         elif runs:
-            batch.future.result()
-        return results
+            return batch
+        batch.future.set_result(None)
+        return batch
 
     def _enqueue(self, submission: Submission | Run, count: int, may_block: bool) -> bool:
         """Returns false if the client was closed before it accepted these `count` commands."""

@@ -23,7 +23,9 @@ from ._worker import Worker
 from .command import Command
 from .errors import ClientClosedError, FeedGapError, UnavailableError, ZincFluxError
 from .models import (
+    AccountPage,
     AccountState,
+    AccountSummary,
     Audit,
     AuditList,
     CellRange,
@@ -40,6 +42,8 @@ from .upgrade import RestartCheck, RestartPlan, UpgradeStatus
 
 _DEFAULT_RETRY_TIMEOUT_S = 30
 _LONG_ATTEMPT_TIMEOUT_S = 20
+# `execute_commands` encodes this many commands while the thread sends the previous ones.
+_GROUP_LENGTH = 2048
 _FEED_POLL_INTERVAL_S = 0.1
 # While a read waits for a silent node, the region's feed evicts commands.
 _INITIAL_FEED_TIMEOUT_S = 1
@@ -153,8 +157,14 @@ class Client:
         Each element is what `execute_command` would return or raise for that command.
         """
         self._check_may_wait()
+        groups = [commands]
+        # The caller's iterators may raise, so they are exhausted before any command is sent.
+        if type(commands) is list and {type(each.operations) for each in commands} <= {list, tuple}:
+            starts = range(0, len(commands), _GROUP_LENGTH)
+            groups = [commands[start : start + _GROUP_LENGTH] for start in starts]
         results = self._get_worker().execute_commands(
-            prepare_command(each.region, each._key, each.operations) for each in commands
+            (prepare_command(each.region, each._key, each.operations) for each in group)
+            for group in groups
         )
         return cast(list[CommandResult | ZincFluxError], results)
 
@@ -195,6 +205,21 @@ class Client:
         """Finds `account`, in transit too. `region_hint` spares a read of the registry."""
         request = Request("GET", f"accounts/{account:d}", query={"region_hint": region_hint})
         return self._transport.fetch_model(AccountState, request)
+
+    def list_accounts(
+        self, region: int, after: int | None = None, limit: int | None = None
+    ) -> AccountPage:
+        """Reads a page of the region's accounts whose IDs exceed `after`, by ascending ID."""
+        request = Request("GET", "accounts", region, {"after": after, "limit": limit})
+        return self._transport.fetch_model(AccountPage, request)
+
+    def iterate_accounts(self, region: int) -> Iterator[AccountSummary]:
+        """Yields the region's accounts by ascending ID. Its pages do not form one snapshot."""
+        page = self.list_accounts(region)
+        yield from page.accounts
+        while page.next_after is not None:
+            page = self.list_accounts(region, page.next_after)
+            yield from page.accounts
 
     def read_cells(
         self, region: int, *quantities: str, first_cell: int = 0, cell_count: int | None = None

@@ -100,6 +100,21 @@ class AccountState(BaseModel):
     made_offers: list[MadeOffer] = []
 
 
+class AccountSummary(BaseModel):
+    """An account in a list, without its state and offers. `balances` omits zeros."""
+
+    account: int
+    balances: dict[str, int]
+    state_bytes: int
+
+
+class AccountPage(BaseModel):
+    """Accounts by ascending ID. `next_after` is None on the last page."""
+
+    accounts: list[AccountSummary]
+    next_after: int | None = None
+
+
 class CellRange(BaseModel):
     """The committed values of consecutive cells, by quantity name."""
 

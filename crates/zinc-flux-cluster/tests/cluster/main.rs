@@ -24,6 +24,7 @@ mod operator;
 mod outdated_views;
 mod physics_failures;
 mod player;
+mod read_batches;
 mod reads;
 mod redelivery;
 mod registry;

@@ -36,8 +36,14 @@ fn answers_the_first_reads_of_a_long_or_large_batch() {
 
     let absent_account = Read::Account(AccountId(u64::MAX));
     let results = read_batch(&mut cluster, vec![absent_account; 10_000]);
-    assert_eq!(results, vec![ReadResult::AccountAbsent; MAX_BATCH_READ_COUNT]);
-    for large_read in [Read::Account(PLAYER), Read::State(Some(PLAYER), "map".into())] {
+    assert_eq!(
+        results,
+        vec![ReadResult::AccountAbsent; MAX_BATCH_READ_COUNT]
+    );
+    for large_read in [
+        Read::Account(PLAYER),
+        Read::State(Some(PLAYER), "map".into()),
+    ] {
         let results = read_batch(&mut cluster, vec![large_read; 100]);
         assert_eq!(results.len(), 3);
     }
