@@ -24,13 +24,13 @@ pub const MAX_REASON_COUNT: usize = 1024;
 /// Operations in a command.
 pub const MAX_OPERATION_COUNT: usize = 64;
 /// Accounts in a region.
-pub const MAX_ACCOUNT_COUNT: usize = 1 << 20;
+pub const MAX_ACCOUNT_COUNT: usize = 1 << 24;
 /// Unused claims of account IDs that a region's leader is certain to retain.
 pub const MAX_CLAIM_COUNT: usize = 1 << 17;
 /// Non-zero balances in a region's accounts.
-pub const MAX_BALANCE_COUNT: usize = 1 << 24;
-/// Parcels arrive until a region's accounts, balances or state bytes reach this multiple of their
-/// limit. Further ones stay in escrow, so that the region's snapshot fits in a packet.
+pub const MAX_BALANCE_COUNT: usize = 1 << 28;
+/// An heir, or a region that a change adds accounts to, may reach this multiple of its limits on accounts,
+/// balances and state bytes. A carried account always arrives.
 pub const ARRIVAL_LIMIT_MULTIPLE: usize = 2;
 
 /// The version of an application state entry in a new region. Later writes cannot exhaust the rest.
@@ -46,7 +46,9 @@ pub const STATE_ENTRY_OVERHEAD_BYTES: usize = 64;
 /// Bytes of application state in an account. Merging a parcel may exceed it.
 pub const MAX_ACCOUNT_STATE_BYTES: usize = 256 << 10;
 /// Bytes of application state in a region, accounts included.
-pub const MAX_REGION_STATE_BYTES: usize = 64 << 20;
+pub const MAX_REGION_STATE_BYTES: usize = 8 << 30;
+/// The part of those that always stays in memory: the region's own entries, and its accounts' offers.
+pub const MAX_RESIDENT_STATE_BYTES: usize = 64 << 20;
 
 /// Unacknowledged parcels on a link.
 pub const MAX_PARCEL_COUNT: usize = 1024;
@@ -119,6 +121,8 @@ pub struct ContentLimits {
     pub account_state_bytes: usize,
     /// Bytes of application state in the region, accounts included.
     pub region_state_bytes: usize,
+    /// Bytes of the region's own application state.
+    pub own_state_bytes: usize,
 }
 
 impl ContentLimits {
@@ -128,17 +132,19 @@ impl ContentLimits {
         balance_count: MAX_BALANCE_COUNT,
         account_state_bytes: MAX_ACCOUNT_STATE_BYTES,
         region_state_bytes: MAX_REGION_STATE_BYTES,
+        own_state_bytes: MAX_RESIDENT_STATE_BYTES,
     };
 
-    /// The limits of an export. Arrivals exceed those of commands, merges let an account grow as large
-    /// as its region, and an export adds the parcels in transit.
+    /// The limits of an export. Arrivals exceed those of commands, merges let an account grow without
+    /// a limit, and an export adds the parcels in transit.
     pub const EXPORTED: Self = {
         let multiple = 4 * ARRIVAL_LIMIT_MULTIPLE;
         Self {
             account_count: multiple * MAX_ACCOUNT_COUNT,
             balance_count: multiple * MAX_BALANCE_COUNT,
-            account_state_bytes: multiple * MAX_REGION_STATE_BYTES,
+            account_state_bytes: multiple * MAX_RESIDENT_STATE_BYTES,
             region_state_bytes: multiple * MAX_REGION_STATE_BYTES,
+            own_state_bytes: multiple * MAX_RESIDENT_STATE_BYTES,
         }
     };
 }

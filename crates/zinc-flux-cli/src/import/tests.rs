@@ -259,7 +259,7 @@ fn link_bound_has_the_range_that_a_tick_may_set() {
 
 #[test]
 fn export_may_exceed_the_limits_of_commands_as_arrivals_and_merges_do() {
-    let entry_count = ContentLimits::NEW.region_state_bytes / MAX_STATE_VALUE_BYTES + 1;
+    let entry_count = ContentLimits::NEW.own_state_bytes / MAX_STATE_VALUE_BYTES + 1;
     let value = "x".repeat(MAX_STATE_VALUE_BYTES);
     let format_entry = |key| {
         format!(r#"{{"state": {{"account": 42, "key": "{key}", "value": "{value}"}}}}"#) + "\n"

@@ -4,6 +4,7 @@
 //! includes an arrival includes its send, and one that includes a release includes the arrival.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::RegionLeader;
 use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_DELIVERY_COUNT, MAX_HELD_MESSAGE_BYTES};
@@ -27,8 +28,21 @@ impl RegionLeader {
         }
     }
 
+    /// Refuses carries to the full `region` with `refusal`, for `duration`.
+    pub fn refuse_carries(&mut self, region: RegionId, refusal: Refusal, duration: Duration) {
+        let (unix_time_ms, regions) = (
+            self.get_unix_time_ms(),
+            &mut self.registry_facts.full_regions,
+        );
+        regions.retain(|_, (_, end_time_ms)| unix_time_ms < *end_time_ms);
+        regions.insert(
+            region,
+            (refusal, unix_time_ms + duration.as_millis() as u64),
+        );
+    }
+
     /// Logs the effects of `execute`, or none of them. Returns whether it succeeded.
-    fn append_effects(
+    pub(super) fn append_effects(
         &mut self,
         execute: impl FnOnce(&mut Execution) -> Result<(), Refusal>,
     ) -> bool {

@@ -1,9 +1,10 @@
 //! The accounts and the application state of a region.
 //!
-//! Invariant: `balance_count`, `state_bytes` and `offer_expiries` always equal a recount.
+//! Invariant: `balance_count`, `state_bytes`, `entry_bytes` and `offer_expiries` always equal a recount.
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use zinc_flux_blob::Blob;
 
 use super::account_table::{AccountMut, AccountTotals, BlobLayout};
@@ -16,8 +17,8 @@ use super::sizes::{
 use super::{AccountState, AccountTable, Undo};
 use crate::codec::{DecodeError, check_field};
 use crate::limits::{
-    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
-    MAX_STATE_KEY_BYTES,
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT,
+    MAX_QUANTITY_COUNT, MAX_REGION_STATE_BYTES, MAX_RESIDENT_STATE_BYTES, MAX_STATE_KEY_BYTES,
 };
 use crate::sign::Sign;
 use crate::trade::OfferMaps;
@@ -25,6 +26,8 @@ use crate::{
     Account, AccountId, AccountPointer, ApplicationState, Assets, Location, MadeOffer, Offer,
     OfferId, QuantityId, Refusal, RegionId, StateEntry,
 };
+
+pub(super) const RESIDENT_BYTES_PARAMETER: &str = "the bytes of the region's own state and offers";
 
 pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
     if size <= maximum {
@@ -37,29 +40,64 @@ pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Resul
     })
 }
 
-/// Checks the sizes that a region would have after an arrival.
-pub(super) fn check_arrival_sizes(
+/// What a region's accounts and application state count against its limits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct RegionSizes {
     account_count: usize,
     balance_count: usize,
     state_bytes: usize,
-) -> Result<(), Refusal> {
-    [
-        ("the account count", account_count, MAX_ACCOUNT_COUNT),
-        (
-            "the region's balance count",
-            balance_count,
-            MAX_BALANCE_COUNT,
-        ),
-        (
-            "the region's state bytes",
-            state_bytes,
-            MAX_REGION_STATE_BYTES,
-        ),
-    ]
-    .into_iter()
-    .try_for_each(|(parameter, size, limit)| {
-        check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
-    })
+    resident_bytes: usize,
+}
+
+impl RegionSizes {
+    pub fn add(self, other: Self) -> Self {
+        Self {
+            account_count: self.account_count + other.account_count,
+            balance_count: self.balance_count + other.balance_count,
+            state_bytes: self.state_bytes + other.state_bytes,
+            resident_bytes: self.resident_bytes + other.resident_bytes,
+        }
+    }
+
+    /// Checks the sizes against `multiple` times their limits.
+    fn check_limits(self, multiple: usize, max_state_bytes: usize) -> Result<(), Refusal> {
+        [
+            ("the account count", self.account_count, MAX_ACCOUNT_COUNT),
+            (
+                "the region's balance count",
+                self.balance_count,
+                MAX_BALANCE_COUNT,
+            ),
+            (
+                "the region's state bytes",
+                self.state_bytes,
+                max_state_bytes,
+            ),
+            (
+                RESIDENT_BYTES_PARAMETER,
+                self.resident_bytes,
+                MAX_RESIDENT_STATE_BYTES,
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(parameter, size, limit)| check_limit(parameter, size, multiple * limit))
+    }
+
+    /// Checks the sizes that a region would have after an inheritance or an import.
+    pub fn check_arrival(self) -> Result<(), Refusal> {
+        self.check_limits(ARRIVAL_LIMIT_MULTIPLE, MAX_REGION_STATE_BYTES)
+    }
+
+    /// Checks that the region can take one more account with the most entries that commands permit.
+    pub fn check_headroom(self, max_state_bytes: usize) -> Result<(), Refusal> {
+        let account = Self {
+            account_count: 1,
+            balance_count: MAX_QUANTITY_COUNT,
+            state_bytes: MAX_ACCOUNT_STATE_BYTES,
+            resident_bytes: 0,
+        };
+        self.add(account).check_limits(1, max_state_bytes)
+    }
 }
 
 /// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
@@ -136,6 +174,8 @@ pub(crate) struct AccountStore {
     /// The expiry time of each offer that an account holds.
     offer_expiries: BTreeSet<(u64, OfferKey)>,
     state_bytes: usize,
+    /// The part of `state_bytes` in the entries of accounts, which may be on disk.
+    entry_bytes: usize,
     /// The number of non-zero balances.
     balance_count: usize,
 }
@@ -157,6 +197,7 @@ impl AccountStore {
             loaded_pointer_version: to_pointer_version(state_version),
             offer_expiries: BTreeSet::new(),
             state_bytes: 0,
+            entry_bytes: 0,
             balance_count: 0,
         }
     }
@@ -190,7 +231,7 @@ impl AccountStore {
         });
         let count = min_quantity_count.max(totals.balances.len());
         check_field(count <= quantity_count, "quantity", count.wrapping_sub(1))?;
-        self.balance_count = totals.balance_count;
+        (self.balance_count, self.entry_bytes) = (totals.balance_count, totals.entry_bytes);
         self.state_bytes =
             totals.entry_bytes + offer_bytes + measure_state(&self.application_state);
         Ok(totals)
@@ -223,6 +264,19 @@ impl AccountStore {
 
     pub fn get_state_bytes(&self) -> usize {
         self.state_bytes
+    }
+
+    pub(super) fn get_sizes(&self) -> RegionSizes {
+        RegionSizes {
+            account_count: self.table.len(),
+            balance_count: self.balance_count,
+            state_bytes: self.state_bytes,
+            resident_bytes: self.get_resident_bytes(),
+        }
+    }
+
+    pub fn get_resident_bytes(&self) -> usize {
+        self.state_bytes - self.entry_bytes
     }
 
     pub fn get_account_size(&self, account: AccountId) -> AccountSize {
@@ -347,6 +401,7 @@ impl AccountStore {
                 (Vec::new(), 0, 0)
             }
         };
+        self.entry_bytes += (account.as_ref()).map_or(0, |account| account.state.measure_bytes());
         let previous = (self.table).replace(account_id, account, self.get_pointer_version());
         // A merged account shares expiries with the previous one, so those are removed first.
         if let Some(previous) = &previous {
@@ -354,6 +409,7 @@ impl AccountStore {
                 self.offer_expiries.remove(&expiry);
             }
             self.state_bytes -= measure_account(previous);
+            self.entry_bytes -= previous.state.measure_bytes();
             self.balance_count -= previous.balances.len();
         }
         self.offer_expiries.extend(added_expiries);
@@ -495,7 +551,9 @@ impl AccountStore {
     ) -> Result<T, Refusal> {
         let result = self.table.update(account, |AccountMut { account, .. }| {
             let previous_bytes = account.state.estimate_memory();
+            self.entry_bytes -= account.state.measure_bytes();
             let output = update(&mut account.state);
+            self.entry_bytes += account.state.measure_bytes();
             (output, [previous_bytes, account.state.estimate_memory()])
         });
         let (output, sizes) = result.ok_or_else(|| self.explain_missing_account(account))?;
@@ -613,13 +671,17 @@ impl AccountStore {
         accounts: impl ExactSizeIterator<Item = &'a Account>,
         other_bytes: usize,
     ) -> Result<(), Refusal> {
-        let account_count = self.table.len() + accounts.len();
-        let (mut balance_count, mut state_bytes) =
-            (self.balance_count, self.state_bytes + other_bytes);
+        let mut sizes = RegionSizes {
+            account_count: accounts.len(),
+            balance_count: 0,
+            state_bytes: other_bytes,
+            resident_bytes: other_bytes,
+        };
         for account in accounts {
-            balance_count += account.balances.len();
-            state_bytes += measure_account(account);
+            sizes.balance_count += account.balances.len();
+            sizes.state_bytes += measure_account(account);
+            sizes.resident_bytes += measure_account(account) - account.state.measure_bytes();
         }
-        check_arrival_sizes(account_count, balance_count, state_bytes)
+        self.get_sizes().add(sizes).check_arrival()
     }
 }

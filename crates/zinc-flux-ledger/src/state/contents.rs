@@ -53,6 +53,11 @@ impl RegionContents {
             ));
         }
         let (mut balance_count, mut state_bytes) = (0, validate_state(&self.state)?);
+        check_size(
+            "the region's own state bytes",
+            state_bytes,
+            limits.own_state_bytes,
+        )?;
         let mut account_count = 0;
         for (id, account) in accounts {
             account_count += 1;

@@ -119,7 +119,7 @@ impl RegionState {
         })
     }
 
-    pub(super) fn get_stream_to(&self, to_region: RegionId) -> StreamId {
+    pub(crate) fn get_stream_to(&self, to_region: RegionId) -> StreamId {
         StreamId {
             from_region: self.id,
             to_region,

@@ -1,11 +1,12 @@
-//! How much of its limits a region uses, which decides whether an heir can take it over.
+//! How much of its limits a region uses, which decides whether it takes carries and whether an heir can
+//! take it over.
 
 use serde::{Deserialize, Serialize};
 
 use super::RegionState;
-use super::accounts::check_arrival_sizes;
+use super::accounts::RegionSizes;
 use crate::audit::add_totals;
-use crate::{QuantityId, StepError};
+use crate::{QuantityId, Refusal, StepError};
 
 /// The sizes of a region's contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,9 +14,7 @@ pub struct Occupancy {
     cell_count: u32,
     /// By quantity.
     cell_totals: Vec<u128>,
-    account_count: usize,
-    balance_count: usize,
-    state_bytes: usize,
+    sizes: RegionSizes,
 }
 
 impl Occupancy {
@@ -26,23 +25,27 @@ impl Occupancy {
         if let Some(index) = self.cell_totals.iter().position(|&total| total > capacity) {
             return Err(StepError::CellsFull(QuantityId(index as u16)));
         }
-        Ok(check_arrival_sizes(
-            self.account_count + removed_region.account_count,
-            self.balance_count + removed_region.balance_count,
-            self.state_bytes + removed_region.state_bytes,
-        )?)
+        Ok(self.sizes.add(removed_region.sizes).check_arrival()?)
     }
 }
 
 impl RegionState {
+    /// Returns the refusal for carries into this region, if it is full. A limit of `max_state_bytes`
+    /// replaces [`MAX_REGION_STATE_BYTES`](crate::limits::MAX_REGION_STATE_BYTES).
+    pub fn find_carry_refusal(&self, max_state_bytes: usize) -> Option<Refusal> {
+        let mut refusal = (self.accounts.get_sizes().check_headroom(max_state_bytes)).err()?;
+        if let Refusal::LimitExceeded { parameter, .. } = &mut refusal {
+            *parameter = format!("with a further account in region {}, {parameter}", self.id);
+        }
+        Some(refusal)
+    }
+
     /// Returns the sizes of the region's contents.
     pub fn measure_occupancy(&self) -> Occupancy {
         Occupancy {
             cell_count: self.cell_count,
             cell_totals: self.fields.sum_cells(&self.links),
-            account_count: self.accounts.get_table().len(),
-            balance_count: self.accounts.get_balance_count(),
-            state_bytes: self.accounts.get_state_bytes(),
+            sizes: self.accounts.get_sizes(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Departure and arrival of accounts.
 //!
-//! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
+//! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing. No
+//! size of the receiver keeps it from arriving.
 
 use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
@@ -131,8 +132,6 @@ impl RegionState {
         account: &Account,
         state_version: u64,
     ) -> Result<Undo, Refusal> {
-        self.accounts
-            .check_arrival_limits(std::iter::once(account), 0)?;
         let (merged, refunds) = self.build_merged_account(account_id, account)?;
         let undo = self.accounts.move_account(account_id, Some(merged), None);
         self.accounts.state_version = self.accounts.state_version.max(state_version);
@@ -213,7 +212,7 @@ fn merge_offers(account_id: AccountId, resident: &mut Account, arriving: &Accoun
 mod tests {
     use super::super::execution::Execution;
     use super::*;
-    use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES};
+    use crate::limits::{MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES, MAX_RESIDENT_STATE_BYTES};
     use crate::{
         FORMAT_VERSION, LinkDefinition, Operation, QuantityDefinition, QuantityId,
         RegionDefinition, TickRate,
@@ -268,13 +267,13 @@ mod tests {
     }
 
     #[test]
-    fn parcels_arrive_up_to_a_multiple_of_the_limits() {
-        let max_balance_count = ARRIVAL_LIMIT_MULTIPLE * MAX_BALANCE_COUNT;
-        let max_state_bytes = ARRIVAL_LIMIT_MULTIPLE * MAX_REGION_STATE_BYTES;
-        for (balance_count, state_bytes, is_accepted) in [
-            (max_balance_count - 1, max_state_bytes, true),
-            (max_balance_count, 0, false),
-            (0, max_state_bytes + 1, false),
+    fn full_region_refuses_carries_at_their_sender_and_takes_those_that_have_left() {
+        let max_state_bytes = MAX_REGION_STATE_BYTES;
+        for (balance_count, state_bytes, is_full) in [
+            (MAX_BALANCE_COUNT - 1024, MAX_RESIDENT_STATE_BYTES, false),
+            (MAX_BALANCE_COUNT, 0, true),
+            (0, MAX_RESIDENT_STATE_BYTES + 1, true),
+            (9 * MAX_BALANCE_COUNT, 9 * max_state_bytes, true),
         ] {
             let mut state = create_state();
             credit_account(&mut state, 1).unwrap();
@@ -284,8 +283,9 @@ mod tests {
                 .unwrap();
             let parcel = state.links[link].pop_parcel();
             state.accounts.set_usage(balance_count, state_bytes);
-            assert_eq!(state.credit_parcel(link, parcel).is_ok(), is_accepted);
-            assert_eq!(state.accounts.get_table().len(), usize::from(is_accepted));
+            assert_eq!(state.find_carry_refusal(max_state_bytes).is_some(), is_full);
+            assert!(state.credit_parcel(link, parcel).is_ok());
+            assert_eq!(state.accounts.get_table().len(), 1);
         }
     }
 }

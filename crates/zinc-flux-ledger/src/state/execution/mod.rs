@@ -8,7 +8,7 @@ mod trades;
 
 use std::collections::BTreeMap;
 
-use super::accounts::check_limit;
+use super::accounts::{RESIDENT_BYTES_PARAMETER, check_limit};
 use super::deliveries::{Delivery, Payload};
 use super::effect::{BalanceWrite, Effect, Imbalance};
 use super::offers::OfferKey;
@@ -18,6 +18,7 @@ use crate::codec::write_value;
 use crate::fields::FieldStore;
 use crate::limits::{
     MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_PARCEL_BYTES, MAX_REGION_STATE_BYTES,
+    MAX_RESIDENT_STATE_BYTES,
 };
 use crate::sign::Sign;
 use crate::{
@@ -39,6 +40,8 @@ pub(crate) struct RegistryFacts {
     /// The pointer version of the committed state when the current command arrived.
     pub committed_pointer_version: u64,
     pub regions: std::sync::Arc<crate::world::RegionSet>,
+    /// By region that has called itself full, the refusal of carries into it, and its end as a Unix time.
+    pub full_regions: BTreeMap<RegionId, (Refusal, u64)>,
 }
 
 /// What only a leader's execution has.
@@ -320,12 +323,26 @@ impl<'a> Execution<'a> {
                 MAX_PARCEL_BYTES,
             )?;
         }
+        if let Some((refusal, end_time_ms)) = leader.registry_facts.full_regions.get(&to_region)
+            && leader.unix_time_ms < *end_time_ms
+        {
+            return Err(refusal.clone());
+        }
         if to_region == self.state.id || self.state.find_link(to_region).is_some() {
             return self.emit_effect(Effect::SendParcel { account, to_region });
         }
         if !leader.registry_facts.regions.contains(to_region) {
             return Err(Refusal::UnknownRegion { to_region });
         }
+        self.deliver_account(account, to_region)
+    }
+
+    /// Sends `account` as a delivery.
+    pub fn deliver_account(
+        &mut self,
+        account: AccountId,
+        to_region: RegionId,
+    ) -> Result<(), Refusal> {
         self.begin_history()?;
         self.emit_effect(Effect::SendAccount {
             account,
@@ -466,6 +483,13 @@ impl<'a> Execution<'a> {
                     "the account's state bytes",
                     account_bytes,
                     MAX_ACCOUNT_STATE_BYTES,
+                )?;
+            } else {
+                let resident_bytes = self.state.accounts.get_resident_bytes() + added_bytes;
+                check_limit(
+                    RESIDENT_BYTES_PARAMETER,
+                    resident_bytes,
+                    MAX_RESIDENT_STATE_BYTES,
                 )?;
             }
         }
