@@ -17,11 +17,17 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The cell values of the regions in flight. An export needs about 30 bytes for each.
 const MAX_TRANSFERRED_VALUE_COUNT: usize = 3 << 24;
 
+/// A world with many regions gets one concurrent transfer for this many, up to the maximum.
+const REGIONS_PER_TRANSFER: usize = 512;
+const MAX_TRANSFER_COUNT: usize = 64;
+
 /// Returns how many regions of `definition` to upload or download at once.
 pub fn choose_transfer_count(definition: &WorldDefinition) -> usize {
     let cell_counts = definition.regions.iter().map(|region| region.cell_count);
     let value_count = cell_counts.max().unwrap_or(0) as usize * definition.quantities.len();
-    (MAX_TRANSFERRED_VALUE_COUNT / value_count.max(1)).clamp(1, CONCURRENT_REQUEST_COUNT)
+    let max_count = (definition.regions.len() / REGIONS_PER_TRANSFER)
+        .clamp(CONCURRENT_REQUEST_COUNT, MAX_TRANSFER_COUNT);
+    (MAX_TRANSFERRED_VALUE_COUNT / value_count.max(1)).clamp(1, max_count)
 }
 
 impl Connection {

@@ -51,6 +51,8 @@ pub struct ReplicationConfig {
     pub is_host_initially_ready: bool,
     /// Whether no other node can hold a replica, so that an only voter may trust its disk.
     pub is_one_node_world: bool,
+    /// The most idle groups that one slice of a sweep visits. Fewer start an election or send a message.
+    pub max_slice_group_count: usize,
     /// Larger data of a snapshot is stored and sent as a blob. It is also the most that a follower
     /// requests at once, and must be positive.
     pub max_whole_snapshot_bytes: usize,
@@ -69,6 +71,7 @@ impl ReplicationConfig {
             demotion_delays: Some(DemotionDelays::WITHOUT_SPARE),
             is_host_initially_ready: true,
             is_one_node_world: false,
+            max_slice_group_count: 512,
             max_whole_snapshot_bytes: 1 << 20,
             decode_state: |_, _| None,
         }

@@ -140,6 +140,7 @@ impl GroupReplay {
         state.commit_index = state.commit_index.clamp(snapshot_index, last_index);
         let snapshot = state.snapshot.as_ref().map(|snapshot| &snapshot.state);
         let log = GroupLog {
+            needs_checkpoint: false,
             metadata: state.metadata.clone().map(|value| StoredValue {
                 value,
                 position: self.metadata_position,

@@ -55,6 +55,8 @@ pub(crate) struct GroupLog {
     pub last_index: u64,
     pub commit_index: u64,
     pub is_commit_index_dirty: bool,
+    /// Whether an entry of the group in `Wal::checkpoint_requests` is still valid.
+    pub needs_checkpoint: bool,
 }
 
 impl GroupLog {
@@ -341,7 +343,9 @@ impl Wal {
         if self.requested_checkpoint_bytes.max(pending_bytes) >= self.get_chunk_budget() {
             return None;
         }
-        let group = self.checkpoint_requests.pop_front()?;
+        let is_valid =
+            |group: &u32| (self.live.groups.get(group)).is_some_and(|log| log.needs_checkpoint);
+        let group = std::iter::from_fn(|| self.checkpoint_requests.pop_front()).find(is_valid)?;
         self.requested_checkpoint_bytes += self.live.groups[&group].estimate_checkpoint_bytes();
         Some(group)
     }
@@ -498,8 +502,9 @@ impl Wal {
     fn cancel_checkpoint(&mut self, group: u32) {
         self.pending_checkpoints
             .retain(|checkpoint| checkpoint.group != group);
-        self.checkpoint_requests
-            .retain(|&requested_group| requested_group != group);
+        if let Some(log) = self.live.groups.get_mut(&group) {
+            log.needs_checkpoint = false;
+        }
     }
 
     /// Checkpoints get at least half of each batch, so that compaction outpaces log growth.
@@ -574,17 +579,17 @@ impl Wal {
         for (&key, stored) in &mut self.live.node_values {
             retain_value(key, stored, |value| Record::NodeValue(value));
         }
-        let mut bases = Vec::new();
+        let (mut bases, mut first_base_position) = (Vec::new(), open_position);
         for (&group, log) in &mut self.live.groups {
             if let Some(stored) = &mut log.metadata {
                 retain_value(group, stored, |value| Record::Metadata(value));
             }
-            bases.extend(log.base_position.map(|position| (position, group)));
+            let position = log.base_position.unwrap_or(open_position);
+            first_base_position = first_base_position.min(position);
+            log.needs_checkpoint = position < cutoff_position;
+            bases.extend(log.needs_checkpoint.then_some((position, group)));
         }
         bases.sort_unstable();
-        let first_base_position = bases
-            .first()
-            .map_or(open_position, |&(position, _)| position);
         self.first_live_position = first_live_position.min(first_base_position);
         self.next_scan_position = open_position + size_limit / COMPACTION_SCANS_PER_CYCLE;
         self.size_limit = size_limit;
@@ -594,16 +599,12 @@ impl Wal {
         let excess_bytes =
             size_limit / COMPACTION_SCANS_PER_CYCLE + snapshot_sizes.max().unwrap_or(0) as u64;
         self.peak_live_bytes = size_limit.saturating_add(2 * excess_bytes);
-        self.checkpoint_requests = bases
-            .into_iter()
-            .take_while(|&(position, _)| position < cutoff_position)
-            .map(|(_, group)| group)
-            .filter(|&group| {
-                self.pending_checkpoints
-                    .iter()
-                    .all(|pending| pending.group != group)
-            })
-            .collect();
+        self.checkpoint_requests = bases.into_iter().map(|(_, group)| group).collect();
+        for pending in &self.pending_checkpoints {
+            if let Some(log) = self.live.groups.get_mut(&pending.group) {
+                log.needs_checkpoint = false;
+            }
+        }
     }
 }
 

@@ -25,6 +25,8 @@ use crate::world_source::WorldSource;
 /// How long an uploaded region may stay missing before it is uploaded again.
 const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const MIN_COPY_BYTES_PER_S: f64 = 10e6;
+/// Regions are uploaded in runs of this many consecutive IDs.
+const REGIONS_PER_RUN: u32 = 16;
 
 pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArguments) -> Result<()> {
     let topology = source.build_topology();
@@ -167,9 +169,11 @@ async fn require_format(client: &Client, format_version: u8) -> Result<()> {
 async fn upload_regions(
     client: &Client,
     source: &Arc<WorldSource>,
-    regions: Vec<u32>,
+    mut regions: Vec<u32>,
     bar: &ProgressBar,
 ) -> Result<Duration> {
+    // Consecutive regions share their nodes, which would take turns at being the only busy ones.
+    regions.sort_by_key(|region| (region / REGIONS_PER_RUN).reverse_bits());
     let transfers = TransferGroup::new();
     let upload_region = async |region| {
         let source = source.clone();

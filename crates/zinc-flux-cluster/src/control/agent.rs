@@ -176,6 +176,10 @@ impl Agent {
             context.now.monotonic + REPORT_INTERVAL.mul_f64(1.0 - context.random.f64() / 4.0);
     }
 
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.pending_report == Some(id)
+    }
+
     /// Handles the response to a report, and ignores those to notifications.
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: ControlResult) {
         let is_report = self
@@ -243,7 +247,7 @@ impl Agent {
     }
 
     pub fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
-        let changes_world = update.pages.iter().any(|page| page.key == PageKey::World);
+        let changes_world = update.has_page(PageKey::World);
         if self.cache.apply_update(context, update) && changes_world {
             self.schedule_report(context);
         }

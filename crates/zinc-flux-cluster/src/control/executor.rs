@@ -18,7 +18,9 @@ use crate::local_regions::LocalRegions;
 use crate::message::peer::{Directive, PeerRequest};
 use crate::message::{ReplicaNodes, is_region_group};
 
-const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
+/// This many changes run at a time, or this share of a long queue. Replication limits their snapshots.
+const MIN_ACTIVE_CHANGE_LIMIT: usize = 8;
+const QUEUED_CHANGES_PER_ACTIVE_ONE: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A change that takes longer continues, but no longer delays the queued ones.
 const CHANGE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -28,6 +30,7 @@ pub(super) struct DirectiveExecutor {
     handovers: HandoverQueue,
     queued_changes: VecDeque<(GroupId, ReplicaNodes)>,
     active_changes: Vec<ActiveChange>,
+    max_active_count: usize,
     /// The started changes that remove this node, until a successor appears.
     departures: BTreeMap<GroupId, ReplicaNodes>,
     next_poll_time: Option<Duration>,
@@ -75,6 +78,8 @@ impl DirectiveExecutor {
                 Directive::TransferLeadership(group, node) => self.hand_over(context, group, node),
             }
         }
+        self.max_active_count =
+            MIN_ACTIVE_CHANGE_LIMIT.max(self.queued_changes.len() / QUEUED_CHANGES_PER_ACTIVE_ONE);
         if !self.queued_changes.is_empty() {
             // In a fixed order, changes that cannot finish would starve the others. The directory
             // and the shards are few, and every region depends on them.
@@ -94,10 +99,10 @@ impl DirectiveExecutor {
         }
     }
 
-    /// Starts the next queued handover, if one is due.
+    /// Starts the queued handovers that are due.
     pub fn start_handover(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
         let sends_snapshots = !self.active_changes.is_empty();
-        if let Some((group, successor)) = self.handovers.poll_handover(context, sends_snapshots) {
+        for (group, successor) in self.handovers.poll_handovers(context, sends_snapshots) {
             regions.transfer_region(context, RegionId(group.0), successor);
         }
     }
@@ -124,7 +129,7 @@ impl DirectiveExecutor {
             self.has_completed_change |= is_complete;
             !is_complete && now < change.deadline
         });
-        while self.active_changes.len() < MAX_ACTIVE_CHANGE_COUNT
+        while self.active_changes.len() < self.max_active_count
             && let Some((group, nodes)) = self.queued_changes.pop_front()
         {
             log_refusal(context.replication.set_target_nodes(group, &nodes));

@@ -20,6 +20,12 @@ const RETURN_DELAY: Duration = Duration::from_secs(5);
 /// acknowledges entries within `HANDOVER_INTERVAL`. A slow disk or network delays it no further.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A long queue starts one more handover per interval for this many queued ones, up to the maximum.
+const QUEUED_HANDOVERS_PER_START: usize = 64;
+const MAX_START_COUNT: usize = 32;
+/// One poll visits at most this many handovers, those of the lowest groups.
+const MAX_VISITED_COUNT: usize = 3 * MAX_START_COUNT;
+
 struct QueuedHandover {
     successor: NodeId,
     probe: Option<Probe>,
@@ -56,21 +62,24 @@ impl HandoverQueue {
         self.handovers.remove(&group);
     }
 
-    /// Returns a group whose handover is to begin now, and its successor. A handover to a node that
-    /// cannot lead is dropped; the directory repeats it.
-    pub fn poll_handover(
+    /// Returns the groups whose handover is to begin now, each with its successor. A handover to a
+    /// node that cannot lead is dropped; the directory repeats it.
+    pub fn poll_handovers(
         &mut self,
         context: &mut Context,
         sends_snapshots: bool,
-    ) -> Option<(GroupId, NodeId)> {
-        let now = context.now.monotonic;
-        self.next_poll_time.take_if(|time| *time <= now)?;
+    ) -> Vec<(GroupId, NodeId)> {
+        let (now, replication) = (context.now.monotonic, &mut context.replication);
+        let mut due_handovers = Vec::new();
+        if self.next_poll_time.take_if(|time| *time <= now).is_none() {
+            return due_handovers;
+        }
         if !self.handovers.is_empty() {
             self.next_poll_time = Some(now + HANDOVER_INTERVAL);
         }
-        let replication = &mut context.replication;
-        let mut due_handover = None;
-        self.handovers.retain(|&group, queued| {
+        let max_count =
+            (self.handovers.len() / QUEUED_HANDOVERS_PER_START).clamp(1, MAX_START_COUNT);
+        let mut is_retained = |group, queued: &mut QueuedHandover| {
             let QueuedHandover { successor, probe } = *queued;
             let return_time = replication.get_peer_return_time(successor);
             if return_time.is_some_and(|time| now < time + RETURN_DELAY) {
@@ -81,11 +90,11 @@ impl HandoverQueue {
                 return false;
             };
             let deadline = probe.map_or(now + PROBE_TIMEOUT, |probe| probe.deadline);
-            if due_handover.is_none()
+            if due_handovers.len() < max_count
                 && probe.is_some_and(|probe| successor_index >= probe.index)
                 && (!sends_snapshots || now >= deadline)
             {
-                due_handover = Some((group, successor));
+                due_handovers.push((group, successor));
                 return false;
             }
             if now < deadline {
@@ -93,7 +102,12 @@ impl HandoverQueue {
                 queued.probe = index.map(|index| Probe { index, deadline });
             }
             true
-        });
-        due_handover
+        };
+        let finished_groups = (self.handovers.iter_mut().take(MAX_VISITED_COUNT))
+            .filter_map(|(&group, queued)| (!is_retained(group, queued)).then_some(group));
+        for group in Vec::from_iter(finished_groups) {
+            self.handovers.remove(&group);
+        }
+        due_handovers
     }
 }

@@ -25,6 +25,8 @@ use crate::message::{ControlResponse, ReplicaNodes};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// It covers the round that the directory may be running, and then its status, on a loaded machine.
+const STATUS_DURATION_PER_REGION: Duration = Duration::from_micros(20);
 /// The time that a restarted node needs to connect to its peers.
 const MIN_CERTIFICATE_REMAINING_S: i64 = 60;
 
@@ -33,11 +35,12 @@ impl Control {
     pub(super) fn begin_status(&mut self, context: &mut Context, reply_to: ReplyTo) -> Outcome {
         self.status_waiters.push(reply_to);
         if self.status_waiters.len() == 1 {
+            let region_count = self.agent.get_view().regions.len() as u32;
             self.operations.start_request(
                 context,
                 DIRECTORY_LEADER,
                 PeerRequest::GetStatus,
-                STATUS_TIMEOUT,
+                STATUS_TIMEOUT + STATUS_DURATION_PER_REGION * region_count,
                 Continuation::FinishStatus,
             );
         }
@@ -45,6 +48,10 @@ impl Control {
     }
 
     pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
+        if let Ok(ControlResponse::Peer(PeerResponse::EncodedStatus(data))) = result {
+            self.encoded_status = Some(data);
+            return;
+        }
         if result.is_err() {
             let nodes = self.list_broadcast_nodes(context);
             self.operations.start_broadcast(

@@ -11,6 +11,7 @@ mod disk_check;
 mod executor;
 mod handover_queue;
 mod inspection;
+mod jobs;
 mod observations;
 mod operation;
 mod overview;
@@ -57,6 +58,7 @@ pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
 use disk_check::SyncWaiters;
+pub(crate) use jobs::ControlJob;
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
@@ -76,6 +78,8 @@ pub(crate) struct Control {
     directory: Directory,
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
+    /// The answer for `status_waiters`, until a job takes it.
+    encoded_status: Option<Bytes>,
     readiness_checks: ReadinessChecks,
     release_scheduler: ReleaseScheduler,
     sync_waiters: SyncWaiters,
@@ -93,6 +97,7 @@ impl Control {
             directory: Directory::default(),
             operations: Operations::default(),
             status_waiters: Vec::new(),
+            encoded_status: None,
             readiness_checks: ReadinessChecks::default(),
             release_scheduler: ReleaseScheduler::new(context.now.monotonic),
             sync_waiters: SyncWaiters::default(),
@@ -393,7 +398,14 @@ impl Control {
         id: RequestId,
         result: RequestResult,
     ) {
-        if self.directory.is_awaiting(id) {
+        let is_awaited_here = || {
+            self.operations.is_awaiting(id)
+                || self.view_refresher.is_awaiting(id)
+                || self.agent.is_awaiting(id)
+        };
+        if self.directory.is_awaiting(id)
+            || (self.directory.has_running_job() && !is_awaited_here())
+        {
             return self.directory.handle_response(context, id, result);
         }
         let result = result.and_then(|response| match response {

@@ -132,6 +132,10 @@ impl Operations {
         }
     }
 
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.continuations.contains_key(&id)
+    }
+
     pub fn take_continuation(&mut self, id: RequestId) -> Option<Continuation> {
         self.continuations.remove(&id)
     }

@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{DemotionDelays, GroupSet, NodeId, encode_value};
+use zinc_flux_replication::{DemotionDelays, GroupId, GroupSet, NodeId, encode_value};
 
 use super::placement::REPLICA_COUNT;
 use crate::context::Context;
-use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
-use crate::message::{ClusterView, MemberState};
+use crate::message::view_pages::{
+    MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, PageKey, ViewPage, ViewUpdate,
+};
+use crate::message::{ClusterView, MemberState, get_group_id};
 
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,
@@ -42,7 +44,7 @@ impl ViewCache {
             removed_nodes: Vec::new(),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));
-        cache.publish_view(context);
+        cache.publish_view(context, None);
         cache
     }
 
@@ -54,9 +56,13 @@ impl ViewCache {
             return false;
         }
         // Without the route table's reference, the view is usually updated in place.
-        context.routes.set_view(Arc::default());
+        context.routes.release_view();
         let view = Arc::make_mut(&mut self.view);
-        let previous_keys = Vec::from_iter(view.page_versions.keys().copied());
+        let (has_removals, region_count) = (update.has_page(PageKey::Removals), view.regions.len());
+        let previous_keys = view.page_versions.keys().copied();
+        let previous_keys = Vec::from_iter(previous_keys.take_while(|_| has_removals));
+        let has_moves = update.has_page(PageKey::Moves);
+        let previous_moves = has_moves.then(|| std::mem::take(&mut view.move_sources));
         if let Err(error) = update
             .pages
             .iter()
@@ -80,20 +86,40 @@ impl ViewCache {
         context
             .replication
             .set_node_value(MANIFEST_VALUE_KEY, view.encode_manifest());
-        self.publish_view(context);
+        let mut groups = GroupSet::from_iter(update.iter_regions().map(get_group_id));
+        groups.insert(GroupId::DIRECTORY);
+        groups.extend(view.iter_shards().map(|(shard, _)| shard.get_group()));
+        if let Some(moves) = previous_moves {
+            groups.extend(moves.keys().chain(view.move_sources.keys()).copied());
+        }
+        let has_same_regions = !has_removals && view.regions.len() == region_count;
+        self.publish_view(context, has_same_regions.then_some(groups));
         true
     }
 
-    fn publish_view(&mut self, context: &mut Context) {
-        let groups = self
-            .view
-            .iter_groups()
-            .filter(|(_, nodes)| nodes.contains(&context.config.node_id));
-        self.assigned_groups = groups.map(|(group, _)| group).collect();
+    fn collect_assigned_groups(&self, node: NodeId) -> GroupSet {
+        let groups = (self.view.iter_groups()).filter(|(_, nodes)| nodes.contains(&node));
+        groups.map(|(group, _)| group).collect()
+    }
+
+    /// Updates what follows from the view. Unless `moved_groups` is `None`, the regions are the same,
+    /// and the other groups have their previous placement.
+    fn publish_view(&mut self, context: &mut Context, moved_groups: Option<GroupSet>) {
+        let (node, has_other_regions) = (context.config.node_id, moved_groups.is_none());
+        let moved_groups = moved_groups.unwrap_or_else(|| {
+            self.assigned_groups = GroupSet::default();
+            self.view.iter_groups().map(|(group, _)| group).collect()
+        });
+        for group in moved_groups.iter() {
+            let nodes = self.view.find_group_nodes(group);
+            (self.assigned_groups)
+                .set_included(group, nodes.is_some_and(|nodes| nodes.contains(&node)));
+        }
+        debug_assert_eq!(self.assigned_groups, self.collect_assigned_groups(node));
         let members = self.view.members.iter();
         let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
-        context.routes.set_view(Arc::clone(&self.view));
+        (context.routes).set_view(Arc::clone(&self.view), &moved_groups, has_other_regions);
         (context.replication).set_demotion_delays(choose_demotion_delays(&self.view));
         // Before the world exists, most members have no view and could not forward anything.
         let members = self
@@ -104,6 +130,9 @@ impl ViewCache {
         context
             .relay
             .set_members(members.copied().collect(), self.removed_nodes.clone());
+        if !has_other_regions {
+            return;
+        }
         let removals = self.view.removals.clone();
         context.replication.set_deleted_groups(move |group, term| {
             let region = RegionId(group.0);

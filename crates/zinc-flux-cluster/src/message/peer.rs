@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_replication::{GroupId, GroupSet, LogId, NodeId, Quorums, ReplicaId};
@@ -30,7 +31,7 @@ pub(crate) enum PeerRequest {
     ReadView(LogId),
     /// Creates the first replica of a region that is added to a running world.
     StageRegion(StagedRegion),
-    /// To the directory. Returns `ControlResponse::Status`.
+    /// To the directory. Returns `ControlResponse::Status` or `EncodedStatus`.
     GetStatus,
     /// Updates the node's view and requests a report.
     PushView(ViewUpdate),
@@ -73,6 +74,8 @@ pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
     Report(Box<NodeReport>),
     Confirmations(Confirmations),
+    /// The `ClusterStatus` of a large world.
+    EncodedStatus(Bytes),
     Probe(Box<ReplicaProbe>),
     Regions(RegionSet),
     /// The version of the directory's view, and the update to it.

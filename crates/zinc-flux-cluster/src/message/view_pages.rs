@@ -71,6 +71,21 @@ pub struct ViewUpdate {
     pub(crate) pages: Vec<ViewPage>,
 }
 
+impl ViewUpdate {
+    pub(crate) fn has_page(&self, key: PageKey) -> bool {
+        self.pages.iter().any(|page| page.key == key)
+    }
+
+    /// Iterates over the region IDs of the pages, unused ones included.
+    pub(crate) fn iter_regions(&self) -> impl Iterator<Item = RegionId> {
+        let page_indexes = self.pages.iter().filter_map(|page| match page.key {
+            PageKey::Regions(index) if index <= MAX_REGION_ID / REGIONS_PER_PAGE => Some(index),
+            _ => None,
+        });
+        page_indexes.flat_map(list_page_regions)
+    }
+}
+
 impl ClusterView {
     /// Returns the version of the latest change to the tokens or the members.
     pub fn get_access_version(&self) -> LogId {

@@ -122,7 +122,7 @@ impl NodeCore {
         if groups.is_empty() {
             return false;
         }
-        self.regions.redirect_links(&groups);
+        (self.regions).redirect_links(self.context.routes.get_view(), &groups);
         for group in groups {
             self.context.redirect_requests(group);
         }

@@ -63,6 +63,7 @@ impl NodeCore {
             lazy_follower_delay: Duration::from_millis(config.tuning.lazy_follower_delay_ms),
             sync_merge_delay: Duration::from_micros(config.tuning.sync_merge_delay_us),
             is_host_initially_ready: !config.requires_region_ready,
+            max_slice_group_count: config.max_slice_group_count,
             is_one_node_world: config.seed_peers.is_empty(),
             max_whole_snapshot_bytes: config.max_whole_snapshot_bytes,
             decode_state: crate::state_decoder::decode_state,
@@ -259,6 +260,9 @@ impl NodeCore {
 
     /// Removes the next job to run without the lock. Every job must be returned, in any order.
     pub fn poll_background_job(&mut self) -> Option<BackgroundJob> {
+        if let Some(job) = self.control.poll_job() {
+            return Some(BackgroundJob(JobOwner::Control(job)));
+        }
         let shard_job = self
             .shards
             .poll_job()
@@ -287,6 +291,7 @@ impl NodeCore {
                     self.control.finish_upload_job(&mut self.context, *job);
                     Ok(())
                 }
+                JobOwner::Control(job) => self.control.finish_job(&mut self.context, job),
                 JobOwner::Shard(job) => self.shards.finish_job(&mut self.context, *job),
             };
             self.fatal_error = result.err();

@@ -3,6 +3,7 @@
 use super::apply_jobs::ApplyJob;
 use super::snapshot_jobs::SnapshotJob;
 use super::state_jobs::StateJob;
+use crate::control::ControlJob;
 use crate::registry::ShardJob;
 
 /// Work on a large snapshot or region, or on the backlogs of a busy node.
@@ -13,6 +14,7 @@ pub struct BackgroundJob(pub(crate) JobOwner);
 pub(crate) enum JobOwner {
     Region(RegionJob),
     Shard(Box<ShardJob>),
+    Control(ControlJob),
     Store(Box<zinc_flux_replication::StoreJob>),
     Upload(Box<crate::control::UploadJob>),
 }
@@ -47,7 +49,7 @@ impl BackgroundJob {
             JobOwner::Region(RegionJob(JobKind::Snapshot(_)))
             | JobOwner::Store(_)
             | JobOwner::Upload(_) => JobClass::Bulk,
-            JobOwner::Region(_) | JobOwner::Shard(_) => JobClass::State,
+            JobOwner::Region(_) | JobOwner::Shard(_) | JobOwner::Control(_) => JobClass::State,
         }
     }
 
@@ -56,6 +58,7 @@ impl BackgroundJob {
         let kind = match &mut self.0 {
             JobOwner::Region(job) => &mut job.0,
             JobOwner::Shard(job) => return job.run(),
+            JobOwner::Control(job) => return job.run(),
             JobOwner::Store(job) => return job.run(),
             JobOwner::Upload(job) => return job.run(),
         };

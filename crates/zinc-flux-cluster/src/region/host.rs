@@ -29,7 +29,7 @@ use crate::error::{FatalError, PacketError};
 use crate::event::CommitId;
 use crate::legacy::RecoveryReporter;
 use crate::local_regions::LocalRegions;
-use crate::message::{RegionStatus, RequestId, RequestResult, get_group_id};
+use crate::message::{ClusterView, RegionStatus, RequestId, RequestResult, get_group_id};
 
 /// A backlog that is overdue by this much is applied even if the node is never idle.
 const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
@@ -204,12 +204,19 @@ impl RegionHost {
     }
 
     /// Restarts the links into `groups`, whose leaders have moved.
-    pub fn redirect_links(&mut self, groups: &BTreeSet<GroupId>) {
+    pub fn redirect_links(&mut self, view: &ClusterView, groups: &BTreeSet<GroupId>) {
         let mut links = Vec::new();
-        for replica in (self.replicas.iter()).filter(|replica| replica.leadership.is_some()) {
-            let peers = (0..).map(LinkId).zip(replica.state.list_neighbors());
-            let moved_peers = peers.filter(|&(_, peer)| groups.contains(&get_group_id(peer)));
-            links.extend(moved_peers.map(|(link, _)| (replica.state.get_id(), link)));
+        // A link that the view lacks restarts with its next probe.
+        for moved_region in groups.iter().map(|group| RegionId(group.0)) {
+            let placement = view.regions.get(&moved_region);
+            for &region in placement.iter().flat_map(|placement| &placement.neighbors) {
+                let replica = self.replicas.get(region);
+                if let Some(replica) = replica.filter(|replica| replica.leadership.is_some()) {
+                    let mut peers = (0..).map(LinkId).zip(replica.state.list_neighbors());
+                    let link = peers.find(|&(_, peer)| peer == moved_region);
+                    links.extend(link.map(|(link, _)| (region, link)));
+                }
+            }
         }
         for (region, link) in links {
             if let Some(leadership) = self.mark_leader_dirty(region) {
@@ -363,7 +370,7 @@ impl RegionHost {
 
     /// Reports to the account registry, if that is due.
     pub fn report_departures(&mut self, context: &mut Context) {
-        let leaders = (self.replicas.iter())
+        let leaders = (self.replicas.iter_leaders())
             .filter_map(|replica| replica.leadership.as_ref().map(|_| &*replica.state));
         self.departure_reporter.send_reports(context, leaders);
         self.recovery_reporter.send_requests(context);
@@ -407,7 +414,7 @@ impl RegionHost {
     }
 
     pub fn count_leaders(&self) -> usize {
-        self.iter_leaderships().count()
+        self.replicas.count_leaders()
     }
 
     fn iter_leaderships(&self) -> impl Iterator<Item = &Leadership> {

@@ -16,11 +16,17 @@ use crate::message::get_group_id;
 /// Region timers wake the node only at multiples of this, so that many share one wake-up.
 const TIMER_RESOLUTION_US: u64 = 8000;
 
+/// A sweep advances this many regions per interval. Each may begin a leadership.
+const SWEEP_SLICE_LENGTH: usize = 128;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
+
 struct Entry {
     replica: Box<Replica>,
     is_dirty: bool,
     /// Whether the region is among `changed_regions`.
     is_changed: bool,
+    /// Whether the replica had a leadership after it last advanced.
+    is_leader: bool,
     timer: Option<Duration>,
 }
 
@@ -39,6 +45,10 @@ pub(super) struct ReplicaSet {
     /// Those that were borrowed for modification since `take_changed_regions`.
     changed_regions: Vec<RegionId>,
     timers: BTreeSet<(Duration, RegionId)>,
+    leader_count: usize,
+    /// The regions that have not been queued since `mark_all_dirty`, in descending order.
+    swept_regions: Vec<RegionId>,
+    next_sweep_time: Duration,
 }
 
 impl ReplicaSet {
@@ -47,6 +57,7 @@ impl ReplicaSet {
             replica: Box::new(replica),
             is_dirty: false,
             is_changed: false,
+            is_leader: false,
             timer: None,
         };
         self.entries.insert(region, entry);
@@ -54,7 +65,8 @@ impl ReplicaSet {
     }
 
     pub fn remove(&mut self, region: RegionId) {
-        self.entries.remove(&region);
+        let entry = self.entries.remove(&region);
+        self.leader_count -= usize::from(entry.is_some_and(|entry| entry.is_leader));
     }
 
     pub fn get(&self, region: RegionId) -> Option<&Replica> {
@@ -82,6 +94,17 @@ impl ReplicaSet {
         self.entries.values().map(|entry| &*entry.replica)
     }
 
+    /// Iterates over the leaders as of their last advance, without reading the other replicas.
+    pub fn iter_leaders(&self) -> impl Iterator<Item = &Replica> {
+        let entries = self.entries.values().filter(|entry| entry.is_leader);
+        entries.map(|entry| &*entry.replica)
+    }
+
+    /// Returns the number of leaders as of their last advance.
+    pub fn count_leaders(&self) -> usize {
+        self.leader_count
+    }
+
     /// Returns the regions in ascending order.
     pub fn list_regions(&self) -> Vec<RegionId> {
         let mut regions: Vec<_> = self.entries.keys().copied().collect();
@@ -99,8 +122,21 @@ impl ReplicaSet {
         Some(&mut entry.replica)
     }
 
+    /// Queues one slice of the regions at once, and the others in later calls of `expire_timers`.
     pub fn mark_all_dirty(&mut self) {
-        for region in self.list_regions() {
+        self.swept_regions = self.list_regions();
+        self.swept_regions.reverse();
+        self.advance_sweep();
+    }
+
+    fn advance_sweep(&mut self) {
+        let remaining_count = self.swept_regions.len().saturating_sub(SWEEP_SLICE_LENGTH);
+        for region in self
+            .swept_regions
+            .split_off(remaining_count)
+            .into_iter()
+            .rev()
+        {
             self.mark_dirty(region);
         }
     }
@@ -119,6 +155,9 @@ impl ReplicaSet {
             entry.is_dirty = false;
             entry.mark_changed(region, &mut self.changed_regions);
             let timeout = advance(&mut entry.replica)?;
+            self.leader_count -= usize::from(entry.is_leader);
+            entry.is_leader = entry.replica.leadership.is_some();
+            self.leader_count += usize::from(entry.is_leader);
             // An early timer is harmless, and costs nothing if a commit precedes it.
             let can_keep_timer = entry.timer.is_some_and(|timer| {
                 entry.replica.expects_commit_before(timer)
@@ -135,6 +174,10 @@ impl ReplicaSet {
     }
 
     pub fn expire_timers(&mut self, now: Duration) {
+        if !self.swept_regions.is_empty() && now >= self.next_sweep_time {
+            self.next_sweep_time = now + SWEEP_INTERVAL;
+            self.advance_sweep();
+        }
         while let Some(&(time, region)) = self.timers.first()
             && time <= now
         {
@@ -147,10 +190,11 @@ impl ReplicaSet {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let (time, _) = self.timers.first()?;
-        let time_us = time.as_nanos().div_ceil(1000) as u64;
-        Some(Duration::from_micros(
-            time_us.next_multiple_of(TIMER_RESOLUTION_US),
-        ))
+        let timer = self.timers.first().map(|(time, _)| {
+            let time_us = time.as_nanos().div_ceil(1000) as u64;
+            Duration::from_micros(time_us.next_multiple_of(TIMER_RESOLUTION_US))
+        });
+        let sweep_time = (!self.swept_regions.is_empty()).then_some(self.next_sweep_time);
+        timer.into_iter().chain(sweep_time).min()
     }
 }

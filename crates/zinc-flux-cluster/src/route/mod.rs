@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::{MAX_REGION_ID, RegionSet};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, GroupSet, NodeId};
 
 use crate::message::ClusterView;
 
@@ -107,22 +107,36 @@ pub(crate) struct RouteTable {
 }
 
 impl RouteTable {
-    /// Replaces the directory's placement.
-    pub(crate) fn set_view(&mut self, view: Arc<ClusterView>) {
-        for (&group, route) in &mut self.routes {
-            let nodes: NodeList = view.iter_candidate_nodes(group).collect();
-            if !nodes.is_empty() {
+    /// Drops the reference to the view until the next `set_view`, so that it can be updated in place.
+    pub(crate) fn release_view(&mut self) {
+        self.view = Arc::default();
+    }
+
+    /// Replaces the directory's placement. Only that of `moved_groups` may differ, and with
+    /// `has_other_regions` the set of regions.
+    pub(crate) fn set_view(
+        &mut self,
+        view: Arc<ClusterView>,
+        moved_groups: &GroupSet,
+        has_other_regions: bool,
+    ) {
+        for group in moved_groups.iter() {
+            if let Some(route) = self.routes.get_mut(&group)
+                && view.iter_candidate_nodes(group).next().is_some()
+            {
                 let previous_target = route.get_target();
-                route.placed_nodes = nodes;
+                route.placed_nodes = view.iter_candidate_nodes(group).collect();
                 if route.get_target() != previous_target {
                     self.changed_groups.insert(group);
                 }
             }
         }
-        let is_retained = |group: &GroupId| !view.removals.is_deleted(RegionId(group.0));
-        self.routes.retain(|group, _| is_retained(group));
-        self.subscribers.retain(|group, _| is_retained(group));
-        self.regions = Arc::new(view.iter_regions().map(|(id, _)| id).collect());
+        if has_other_regions {
+            let is_retained = |group: &GroupId| !view.removals.is_deleted(RegionId(group.0));
+            self.routes.retain(|group, _| is_retained(group));
+            self.subscribers.retain(|group, _| is_retained(group));
+            self.regions = Arc::new(view.iter_regions().map(|(id, _)| id).collect());
+        }
         self.view = view;
     }
 

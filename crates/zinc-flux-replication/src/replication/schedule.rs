@@ -9,7 +9,7 @@ use crate::message::NodeMessage;
 use crate::replica::Replica;
 
 /// A node starts no further snapshot transfer while either limit is reached.
-const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 16;
+const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 64;
 const MAX_SNAPSHOT_TRANSFER_BYTES: usize = 2 << 20;
 
 impl Replication {

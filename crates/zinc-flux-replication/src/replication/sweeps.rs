@@ -14,9 +14,8 @@ use crate::peers::PeerChange;
 use crate::{GroupId, GroupSet, NodeId};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
-/// The cost that one slice allows for each kind of work. One unit is about 2 µs on all nodes.
-const SLICE_COST: usize = 512;
-/// Of a replica that has nothing to do, one that sends a message, and one that needs a leader.
+/// The costs of a replica that has nothing to do, one that sends a message, and one that needs a leader.
+/// A slice allows `ReplicationConfig::max_slice_group_count` for each kind of work.
 const VISIT_COST: usize = 1;
 const MESSAGE_COST: usize = 4;
 const ELECTION_COST: usize = 16;
@@ -106,12 +105,13 @@ impl Replication {
         let (sweeps, groups, context) = (&mut self.sweeps, &mut self.groups, &mut self.context);
         if context.now >= sweeps.next_slice_time {
             sweeps.next_slice_time = context.now + SLICE_INTERVAL;
-            (sweeps.peer_changes.budget, sweeps.disk_changes.budget) = (SLICE_COST, SLICE_COST);
-            (sweeps.role_checks.budget, sweeps.timer_budget) = (SLICE_COST, SLICE_COST);
+            let budget = context.config.max_slice_group_count.max(1);
+            (sweeps.peer_changes.budget, sweeps.disk_changes.budget) = (budget, budget);
+            (sweeps.role_checks.budget, sweeps.timer_budget) = (budget, budget);
             // Demotions can wait for the elections.
-            sweeps.retransmission_budget = match sweeps.peer_changes.groups.exceeds(SLICE_COST) {
-                true => SLICE_COST / 8,
-                false => SLICE_COST,
+            sweeps.retransmission_budget = match sweeps.peer_changes.groups.exceeds(budget) {
+                true => budget.div_ceil(8),
+                false => budget,
             };
         }
         sweeps
@@ -174,7 +174,9 @@ impl Replication {
     /// Makes the queued retransmissions due, those of busy groups first.
     pub(super) fn begin_retransmissions(&mut self) {
         let due_groups = &mut self.sweeps.retransmissions;
-        if due_groups.len() + self.retransmit_groups.len() > SLICE_COST / MESSAGE_COST {
+        if due_groups.len() + self.retransmit_groups.len()
+            > self.context.config.max_slice_group_count / MESSAGE_COST
+        {
             let busy_groups = self.groups.collect_busy_groups();
             (self.retransmit_groups)
                 .extract_if(.., |group| busy_groups.contains(*group))

@@ -32,6 +32,11 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_COUNT: usize = 32;
 const MIN_BATCH_LENGTH: usize = 32;
+const MAX_BATCH_LENGTH: usize = 512;
+/// Commands queue behind the requests that a node has not answered, so each member gets about this
+/// many at a time. One that is older than `WINDOW_TIMEOUT` no longer counts.
+const WINDOW_LENGTH_PER_MEMBER: usize = 64;
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(100);
 /// The shortest time from an audit to one that a fault causes.
 const MIN_FAULT_AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of violations and of missing regions that a stored record lists.
@@ -74,6 +79,9 @@ struct Collection {
     next_batch_time: Option<Duration>,
     requested_count: usize,
     pending_requests: FxHashMap<RequestId, RegionId>,
+    /// The requests that count towards `window_length`, each with the time at which it was sent.
+    window: Vec<(RequestId, Duration)>,
+    window_length: usize,
     regions: Vec<RegionId>,
     topology_version: u64,
     /// The regions that were removed long before the cut, and to which no report has a delivery.
@@ -146,12 +154,7 @@ impl AuditCoordinator {
 
     /// Advances the scheduled audit after the world's start, a node's failure or return, or an
     /// incomplete audit, as soon as every region has a leader.
-    pub fn watch_for_faults(
-        &mut self,
-        context: &Context,
-        view: &ClusterView,
-        observations: &Observations,
-    ) {
+    pub fn watch_for_faults(&mut self, view: &ClusterView, observations: &Observations) {
         let live_node_count = observations.count_live_members(view);
         self.is_outdated |= live_node_count != self.live_node_count;
         self.live_node_count = live_node_count;
@@ -162,9 +165,8 @@ impl AuditCoordinator {
             && let Some(scheduled_time) = &mut self.next_scheduled_time
             && view.iter_groups().all(has_leader)
         {
-            let earliest_time = (self.last_start_time).map_or(context.now.monotonic, |time| {
-                time + MIN_FAULT_AUDIT_INTERVAL
-            });
+            let earliest_time = (self.last_start_time)
+                .map_or(observations.now, |time| time + MIN_FAULT_AUDIT_INTERVAL);
             *scheduled_time = earliest_time.min(*scheduled_time);
         }
     }
@@ -297,6 +299,8 @@ impl AuditCoordinator {
             next_batch_time: Some(context.now.monotonic),
             requested_count: 0,
             pending_requests: FxHashMap::default(),
+            window: Vec::new(),
+            window_length: WINDOW_LENGTH_PER_MEMBER * view.members.len().max(4),
             auditor,
             regions,
             topology_version,
@@ -314,7 +318,12 @@ impl AuditCoordinator {
             return;
         }
         let region_count = collection.regions.len();
-        let batch_length = region_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_LENGTH);
+        collection.window.retain(|(id, time)| {
+            now < *time + WINDOW_TIMEOUT && collection.pending_requests.contains_key(id)
+        });
+        let batch_length = (region_count.div_ceil(MAX_BATCH_COUNT))
+            .clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH)
+            .min(collection.window_length - collection.window.len());
         let end = region_count.min(collection.requested_count + batch_length);
         for &RegionId(id) in &collection.regions[collection.requested_count..end] {
             let marker = CutMarker {
@@ -331,6 +340,7 @@ impl AuditCoordinator {
                 REPORT_TIMEOUT,
             );
             collection.pending_requests.insert(request_id, RegionId(id));
+            collection.window.push((request_id, now));
         }
         collection.requested_count = end;
         collection.next_batch_time = (end < region_count).then_some(now + BATCH_INTERVAL);
@@ -342,17 +352,14 @@ impl AuditCoordinator {
             .is_some_and(|collection| collection.pending_requests.contains_key(&id))
     }
 
-    /// Checks one region's report. After the last, returns the record to store.
-    pub fn handle_response(
-        &mut self,
-        context: &mut Context,
-        state: &DirectoryState,
-        id: RequestId,
-        result: RequestResult,
-    ) -> Option<AuditRecord> {
-        let view = &state.view;
-        let collection = self.collection.as_mut()?;
-        let region = collection.pending_requests.remove(&id)?;
+    /// Checks one region's report.
+    pub fn handle_response(&mut self, id: RequestId, result: RequestResult) {
+        let Some(collection) = &mut self.collection else {
+            return;
+        };
+        let Some(region) = collection.pending_requests.remove(&id) else {
+            return;
+        };
         if let Ok(Response::Region(RegionResponse::Cut(report, border_ids))) = result
             && report.region == region
         {
@@ -366,13 +373,23 @@ impl AuditCoordinator {
             collection.auditor.set_border_ids(region, &border_ids);
             collection.auditor.add_report(*report, previous.as_ref());
         }
-        let collection = self.collection.take_if(|collection| {
+    }
+
+    /// Returns whether every region has reported or timed out, so that `finish_cut` is due.
+    pub fn has_all_reports(&self) -> bool {
+        self.collection.as_ref().is_some_and(|collection| {
             collection.pending_requests.is_empty() && collection.next_batch_time.is_none()
-        })?;
+        })
+    }
+
+    /// Checks the cut if it has all reports, and returns the record to store.
+    pub fn finish_cut(&mut self, now: Now, view: &ClusterView) -> Option<AuditRecord> {
+        let has_all_reports = self.has_all_reports();
+        let collection = self.collection.take_if(|_| has_all_reports)?;
         self.settled_epoch =
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
-        self.record_regions(context.now.monotonic, &collection);
-        let mut record = collection.into_record(context.now, view);
+        self.record_regions(now.monotonic, &collection);
+        let mut record = collection.into_record(now, view);
         self.is_outdated |= !record.result.missing_regions.is_empty();
         self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);

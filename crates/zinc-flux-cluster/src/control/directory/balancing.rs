@@ -144,13 +144,16 @@ impl Balancer {
         for group in planner.plan_evacuation(may_copy, max_move_count) {
             self.slow_nodes.record_move(observations.now, group);
         }
+        planner.record_cause("slow node");
         for (shard, placement) in view.iter_shards() {
             let (group, nodes) = (shard.get_group(), &placement.nodes);
             if placement.is_created && observations.is_placed_on(group, nodes) {
                 planner.plan_shard_evacuation(group, nodes);
             }
         }
+        planner.record_cause("shard on a slow node");
         planner.plan_isolation(may_copy, max_move_count);
+        planner.record_cause("isolation");
     }
 
     fn plan_budgeted_moves(
@@ -169,9 +172,11 @@ impl Balancer {
         let is_stable = unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
         let earlier_changes = planner.get_changes().clone();
         planner.plan_relief(budgeted_count);
+        planner.record_cause("relief");
         let consolidation_count = self.budget.count_consolidation_moves(now);
         let has_surplus =
             planner.plan_consolidation(if is_stable { consolidation_count } else { 0 });
+        planner.record_cause("packing");
         self.budget.record_surplus(now, has_surplus);
         let packing_moves = (planner.get_changes().iter())
             .filter(|(group, _)| !earlier_changes.contains_key(group))
@@ -182,6 +187,7 @@ impl Balancer {
             true => max_move_count,
             false => budgeted_count.saturating_sub(packed_count),
         });
+        planner.record_cause("leader balance");
         (self.budget).spend_moves(planner.get_changes().len() - earlier_changes.len());
     }
 

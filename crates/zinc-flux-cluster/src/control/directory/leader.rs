@@ -56,6 +56,9 @@ pub(super) struct DirectoryLeader {
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
     next_round_time: Duration,
     round_pacer: RoundPacer,
+    pub is_round_due: bool,
+    /// The callers that share the next status.
+    pub status_callers: Vec<ReplyTo>,
     round_count: u64,
     push_queue: BTreeSet<NodeId>,
     push_times: BTreeMap<NodeId, Duration>,
@@ -82,6 +85,8 @@ impl DirectoryLeader {
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
             round_pacer: RoundPacer::default(),
+            is_round_due: false,
+            status_callers: Vec::new(),
             round_count: 0,
             push_queue: BTreeSet::new(),
             push_times: BTreeMap::new(),
@@ -97,6 +102,7 @@ impl DirectoryLeader {
     pub fn redirect_waiters(self, context: &mut Context) {
         let waiters = self.waiters.into_values().map(|(reply_to, _)| reply_to);
         for reply_to in waiters
+            .chain(self.status_callers)
             .chain(self.audits.into_callers())
             .chain(self.topology.into_waiters())
             .chain(
@@ -107,6 +113,11 @@ impl DirectoryLeader {
         {
             context.respond(reply_to, Err(RequestError::NotLeader));
         }
+    }
+
+    /// Returns whether a task that visits every region is due.
+    pub fn has_due_task(&self) -> bool {
+        self.is_round_due || !self.status_callers.is_empty() || self.audits.has_all_reports()
     }
 
     pub fn get_next_timeout(&self) -> Duration {
@@ -132,10 +143,9 @@ impl DirectoryLeader {
         self.audits.send_due_requests(context);
         if now >= self.next_round_time {
             self.next_round_time = now + ROUND_INTERVAL;
-            let is_due = self.round_pacer.poll_round(view, &mut self.observations);
-            if is_due || !is_large_world(context, view) {
-                self.run_round(context, view);
-            } else {
+            self.is_round_due = self.round_pacer.poll_round(view, &mut self.observations)
+                || !is_large_world(context, view);
+            if !self.is_round_due {
                 (self.scheduler.healer).begin_round(view, &self.observations);
             }
             self.announce_leadership(view);
@@ -222,7 +232,9 @@ impl DirectoryLeader {
         }
     }
 
-    fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
+    /// Runs a placement round, and returns the commands to propose.
+    pub fn run_round(&mut self, view: &ClusterView) -> Vec<DirectoryCommand> {
+        let mut commands = Vec::new();
         let changes = self.scheduler.plan_changes(view, &self.observations);
         // A plan made before an operator's move is applied would overwrite that move.
         let is_move_pending = self.waiters.values().any(|(_, request)| {
@@ -232,22 +244,18 @@ impl DirectoryLeader {
             )
         });
         if !changes.is_empty() && !is_move_pending {
-            tracing::info!(group_count = changes.len(), "changing placement");
-            propose_command(
-                context,
-                &DirectoryCommand::SetPlacements {
-                    changes,
-                    is_pinned: false,
-                },
-            );
+            commands.push(DirectoryCommand::SetPlacements {
+                changes,
+                is_pinned: false,
+            });
         }
         let moves = self.observations.list_finished_moves(view);
         if !moves.is_empty() {
-            propose_command(context, &DirectoryCommand::FinishMoves(moves));
+            commands.push(DirectoryCommand::FinishMoves(moves));
         }
-        self.audits
-            .watch_for_faults(context, view, &self.observations);
+        self.audits.watch_for_faults(view, &self.observations);
         self.observations.drop_deleted_groups(view);
+        commands
     }
 
     fn announce_leadership(&mut self, view: &ClusterView) {

@@ -11,6 +11,7 @@ mod directives;
 mod healing;
 mod holders;
 mod incoming_nodes;
+mod jobs;
 mod leader;
 mod quantities;
 mod reads;
@@ -37,6 +38,8 @@ use crate::error::FatalError;
 use crate::message::peer::PeerRequest;
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
+pub(crate) use jobs::DirectoryJob;
+use jobs::{DeferredInput, JobState};
 use leader::DirectoryLeader;
 use reads::{ReadKind, UnconfirmedReads};
 pub(super) use request_results::RequestResults;
@@ -47,6 +50,8 @@ pub(super) struct Directory {
     state: DirectoryState,
     leader: Option<Box<DirectoryLeader>>,
     reads: UnconfirmedReads,
+    /// Present while a job has `state` and `leader`.
+    job_state: Option<JobState>,
 }
 
 impl Directory {
@@ -55,6 +60,10 @@ impl Directory {
         context: &mut Context,
         event: GroupEvent,
     ) -> Result<(), FatalError> {
+        if let Some(job_state) = &mut self.job_state {
+            job_state.inputs.push(DeferredInput::Event(event));
+            return Ok(());
+        }
         match event {
             GroupEvent::StateLoaded { index, data, .. } => {
                 self.state = DirectoryState::decode_snapshot(&data)
@@ -78,12 +87,7 @@ impl Directory {
                 self.leader = Some(Box::new(DirectoryLeader::new(context, &self.state, term)))
             }
             GroupEvent::ReadReady { token, .. } => self.reads.finish_read(context, token),
-            GroupEvent::LeadershipLost { .. } => {
-                self.reads.redirect_callers(context);
-                if let Some(leader) = self.leader.take() {
-                    leader.redirect_waiters(context);
-                }
-            }
+            GroupEvent::LeadershipLost { .. } => self.end_leadership(context),
             GroupEvent::SnapshotRequested { request } => context
                 .replication
                 .provide_snapshot(request, self.state.encode_snapshot()),
@@ -93,12 +97,22 @@ impl Directory {
         context.activate_format(self.state.format_version)
     }
 
+    fn end_leadership(&mut self, context: &mut Context) {
+        self.reads.redirect_callers(context);
+        if let Some(leader) = self.leader.take() {
+            leader.redirect_waiters(context);
+        }
+    }
+
     pub fn handle_request(
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
         request: AnyControlRequest,
     ) {
+        if let Some(job_state) = &mut self.job_state {
+            return (job_state.inputs).push(DeferredInput::Request(reply_to, Box::new(request)));
+        }
         match &mut self.leader {
             Some(leader) => {
                 let kind = ReadKind::from_request(&request);
@@ -134,18 +148,14 @@ impl Directory {
     }
 
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
-        if let Some(leader) = self.leader.as_mut().filter(|leader| {
+        if let Some(job_state) = &mut self.job_state {
+            (job_state.inputs).push(DeferredInput::Response(id, Box::new(result)));
+        } else if let Some(leader) = self.leader.as_mut().filter(|leader| {
             leader.topology.is_awaiting(id) || leader.removal_checks.is_awaiting(id)
         }) {
             leader.handle_topology_response(context, &self.state, id, result);
-        } else if let Some(leader) = &mut self.leader
-            && let Some(record) = leader
-                .audits
-                .handle_response(context, &self.state, id, result)
-            && leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record))
-                .is_none()
-        {
-            leader.audits.cancel_audit(context);
+        } else if let Some(leader) = &mut self.leader {
+            leader.audits.handle_response(id, result);
         }
     }
 
@@ -154,6 +164,7 @@ impl Directory {
             leader.advance_topology(context, &self.state);
             leader.process(context, &self.state.view);
         }
+        self.start_due_tasks(context);
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {

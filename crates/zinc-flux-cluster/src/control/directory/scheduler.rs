@@ -16,6 +16,11 @@ use crate::control::placement::{Planner, REPLICA_COUNT, Topology};
 use crate::message::peer::Directive;
 use crate::message::{ClusterView, ReplicaNodes, is_region_group};
 
+/// One round changes at most this many groups per member, or the minimum, because every node applies
+/// the changes of a round at once. Leaders finish fewer in a second anyway.
+const MAX_CHANGE_COUNT_PER_MEMBER: usize = 64;
+const MIN_CHANGE_LIMIT: usize = 2048;
+
 pub(super) struct Scheduler {
     pub healer: Healer,
     pub balancer: Balancer,
@@ -71,20 +76,36 @@ impl Scheduler {
         let repairs =
             (self.healer).list_repairs(view, observations, &topology, limits.rack_count, moves);
         planner.plan_repairs(&repairs, &limits);
+        planner.record_cause("repair");
         let repaired_groups = FxHashSet::from_iter(planner.iter_changed_groups());
         if self.healer.has_all_reports(now) {
             (self.balancer).plan_moves(view, observations, &mut planner, is_balancing);
         }
+        let mut causes = planner.take_causes();
         let mut changes = planner.into_changes();
         let is_movable =
             |group, nodes: &ReplicaNodes| self.balancer.is_movable(observations, group, nodes);
         if is_balancing && repaired_groups.is_empty() {
-            changes.extend(plan_shard_move(view, observations, is_movable));
+            let change = plan_shard_move(view, observations, is_movable);
+            causes.extend(change.as_ref().map(|_| ("shard", 1)));
+            changes.extend(change);
         }
         // Balancing reuses existing sets, some of which may not have regained a rack yet.
         changes.retain(|(group, nodes)| {
             repaired_groups.contains(group) || topology.count_racks(nodes) >= limits.rack_count
         });
+        let max_count = MIN_CHANGE_LIMIT.max(MAX_CHANGE_COUNT_PER_MEMBER * view.members.len());
+        if changes.len() > max_count {
+            // The directory and the registry are first, and then the regions with the most ticks.
+            changes.sort_by_cached_key(|(group, _)| {
+                let status = observations.get_region_status(*group);
+                status.map(|status| status.tick_rate.get_period())
+            });
+            changes.truncate(max_count);
+        }
+        if !changes.is_empty() {
+            tracing::info!(group_count = changes.len(), ?causes, "changing placement");
+        }
         changes
     }
 

@@ -130,7 +130,7 @@ impl DirectoryLeader {
                 }
                 return Ok(None);
             }
-            Peer(PeerRequest::GetStatus) => return self.report_status(context, state),
+            Peer(PeerRequest::GetStatus) => return self.enqueue_status_caller(view, reply_to),
             _ => return self.build_response(state, &request).map(Some),
         };
         self.propose_for_request(context, reply_to, request, &command);
@@ -329,23 +329,25 @@ impl DirectoryLeader {
 
     /// Refuses while a member may merely not have found this leader yet. The caller then asks the
     /// members itself.
-    fn report_status(&self, context: &Context, state: &DirectoryState) -> Outcome {
-        let (view, observations) = (&state.view, &self.observations);
+    fn enqueue_status_caller(&mut self, view: &ClusterView, reply_to: ReplyTo) -> Outcome {
+        let observations = &self.observations;
         if observations.now < self.start_time + LIVENESS_TIMEOUT
             && observations.count_live_members(view) < view.iter_members().count()
         {
             let message = "the directory's new leader awaits the nodes' reports";
             return Err(ControlError::Unavailable(message.to_owned()));
         }
+        self.status_callers.push(reply_to);
+        Ok(None)
+    }
+
+    /// `observer` is this node.
+    pub fn build_status(&self, state: &DirectoryState, observer: NodeId) -> ClusterStatus {
+        let (view, observations) = (&state.view, &self.observations);
         let mut status = ClusterStatus {
             last_audit: state.audits.back().cloned(),
             topology_changes: self.topology.list_pending_changes(&state.changes),
-            ..build_status(
-                observations,
-                view,
-                &state.former_nodes,
-                context.config.node_id,
-            )
+            ..build_status(observations, view, &state.former_nodes, observer)
         };
         if self.needs_salvage {
             status.directory.remedy = Some(Remedy::Salvage);
@@ -380,7 +382,7 @@ impl DirectoryLeader {
                     .map(|(peer, _)| peer),
             );
         }
-        Ok(Some(ControlResponse::Status(Arc::new(status))))
+        status
     }
 
     /// Refuses invalid contents, and an heir that is known to be too small.

@@ -53,6 +53,8 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) regions: Vec<(RegionId, &'a RegionPlacement)>,
     pub(super) region_loads: &'a [RegionLoad],
     pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
+    /// By cause, the number of `changes` up to the latest call of `record_cause`.
+    causes: Vec<(&'static str, usize)>,
     /// What packing may give one node, or `None` if it is off.
     pub(super) capacity: Option<Demand>,
 }
@@ -93,6 +95,7 @@ impl<'a> Planner<'a> {
                 .collect(),
             region_loads,
             changes: BTreeMap::new(),
+            causes: Vec::new(),
         };
         for (region_index, region) in view.regions.values().enumerate() {
             planner.adjust_loads(&region.nodes, region_index, 1);
@@ -102,6 +105,17 @@ impl<'a> Planner<'a> {
 
     pub fn get_changes(&self) -> &BTreeMap<GroupId, ReplicaNodes> {
         &self.changes
+    }
+
+    /// Attributes the changes since the previous call to `cause`.
+    pub fn record_cause(&mut self, cause: &'static str) {
+        let count = self.changes.len() - self.causes.iter().map(|(_, count)| count).sum::<usize>();
+        self.causes.extend((count > 0).then_some((cause, count)));
+    }
+
+    /// Removes the number of changes of each cause.
+    pub fn take_causes(&mut self) -> Vec<(&'static str, usize)> {
+        std::mem::take(&mut self.causes)
     }
 
     pub fn into_changes(self) -> Vec<(GroupId, ReplicaNodes)> {
