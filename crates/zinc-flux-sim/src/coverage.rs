@@ -35,6 +35,10 @@ pub enum FaultPath {
     MessageFenced,
     /// A replica received a snapshot after the world's creation.
     SnapshotInstalled,
+    /// A follower fetched a byte of a blob from its leader.
+    BlobDownloaded,
+    /// A node started without a blob that one of its snapshots names.
+    BlobMissing,
     /// A group's membership changed after the world's creation.
     MembershipChanged,
     /// A group compacted its log.

@@ -16,6 +16,8 @@ pub struct SimulationOptions {
     pub admission: AdmissionConfig,
     /// Size limits of every node's log. The identity fields are ignored.
     pub storage: StorageConfig,
+    /// Larger data of a snapshot is a blob in a node's store.
+    pub max_whole_snapshot_bytes: usize,
     /// The shortest sync. A sync takes up to twice as long, plus a nanosecond per byte.
     pub sync_latency: Duration,
     /// The longest time for which a tick stays open, while its node handles other inputs.
@@ -40,6 +42,7 @@ impl Default for SimulationOptions {
             tunings: vec![Tuning::default()],
             admission: AdmissionConfig::default(),
             storage: StorageConfig::new(0, 0),
+            max_whole_snapshot_bytes: 1 << 20,
             sync_latency: Duration::from_micros(500),
             max_tick_duration: Duration::ZERO,
             publishes_halo: false,

@@ -12,7 +12,7 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use zinc_flux_cluster::{NodeCore, RequestError};
-use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
+use zinc_flux_storage::{FileSystem, DiskImage, SimulatedFileSystem};
 use zinc_flux_workload::{DiskDamage, StealPauses, StopMode};
 
 use crate::FaultPath;
@@ -212,7 +212,15 @@ impl Node {
                 self.disk = SimulatedFileSystem::new();
                 coverage.mark_path(FaultPath::DiskWiped);
             }
-            DiskDamage::Corruption => self.disk.flip_bits(rng.usize(1..=4), rng),
+            DiskDamage::Corruption => {
+                self.disk.flip_bits(rng.usize(1..=4), rng);
+                // Packs hold too few of the sectors to be hit often.
+                let mut names = self.disk.list_files().expect("listing never fails");
+                names.retain(|name| name.ends_with(".pack"));
+                if let Some(name) = rng.choice(names) {
+                    self.disk.flip_file_bit(&name, rng.usize(..));
+                }
+            }
         }
     }
 }

@@ -76,6 +76,7 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         link_events: true,
         // Every third node treats a few groups as many.
         max_slice_group_count: if index % 3 == 1 { 4 } else { 512 },
+        max_whole_snapshot_bytes: environment.options.max_whole_snapshot_bytes,
         min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
         min_state_job_value_count: match environment.options.uses_state_jobs
             && !index.is_multiple_of(3)
@@ -125,6 +126,8 @@ impl Process {
         context
             .coverage
             .add_count(FaultPath::LogCorrupt, recovered.corruption.is_some().into());
+        let group_count = recovered.groups_with_missing_blobs.len() as u64;
+        (context.coverage).add_count(FaultPath::BlobMissing, group_count);
         let config = build_core_config(environment, context);
         Some(Self {
             sample: ResourceSample {
@@ -394,6 +397,7 @@ impl Process {
         );
         for (path, count) in [
             (FaultPath::RejoinLagged, counters.lagging_rejoin_count),
+            (FaultPath::BlobDownloaded, counters.received_blob_bytes),
             (FaultPath::MessageFenced, counters.fenced_message_count),
             (
                 FaultPath::SnapshotInstalled,

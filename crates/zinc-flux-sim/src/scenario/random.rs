@@ -136,4 +136,9 @@ fn randomize_options(options: &mut SimulationOptions, rng: &mut Rng) {
     storage.snapshot_size_multiple = 2;
     storage.min_segment_bytes = 32 << 10;
     storage.checkpoint_chunk_bytes = choose_value(rng, &[512, 128 << 10]);
+    // A copy of the generator leaves the other choices of a seed unchanged.
+    let rng = &mut rng.clone().fork();
+    storage.max_pack_bytes = choose_value(rng, &[16 << 10, 1 << 20]);
+    storage.min_garbage_bytes = 4 << 10;
+    options.max_whole_snapshot_bytes = choose_value(rng, &[1 << 10, 4 << 10, 16 << 10, 1 << 20]);
 }
