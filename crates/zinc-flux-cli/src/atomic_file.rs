@@ -13,11 +13,15 @@ use tempfile::NamedTempFile;
 
 use crate::temporary_file::create_temporary_file;
 
+/// The most that is written without a sync. One sync of gigabytes would stall the log of a node on the same disk.
+const MAX_UNSYNCED_BYTES: usize = 4 << 20;
+
 /// A file that replaces its destination on [`AtomicFile::commit_file`]. Dropping it discards it.
 pub struct AtomicFile {
     writer: BufWriter<NamedTempFile>,
     directory: PathBuf,
     path: PathBuf,
+    unsynced_bytes: usize,
 }
 
 impl AtomicFile {
@@ -35,6 +39,7 @@ impl AtomicFile {
             writer: BufWriter::new(file),
             directory,
             path,
+            unsynced_bytes: 0,
         })
     }
 
@@ -43,9 +48,14 @@ impl AtomicFile {
     }
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.writer
-            .write_all(bytes)
-            .with_context(|| format_write_error(&self.path))
+        for part in bytes.chunks(MAX_UNSYNCED_BYTES) {
+            (self.writer.write_all(part)).with_context(|| format_write_error(&self.path))?;
+            self.unsynced_bytes += part.len();
+            if self.unsynced_bytes >= MAX_UNSYNCED_BYTES {
+                self.sync_file()?;
+            }
+        }
+        Ok(())
     }
 
     pub fn write_json(&mut self, value: &impl Serialize) -> Result<()> {
@@ -64,6 +74,7 @@ impl AtomicFile {
 
     /// Makes the contents durable, so that only the renaming in `commit_file` can still fail.
     pub fn sync_file(&mut self) -> Result<()> {
+        self.unsynced_bytes = 0;
         (self
             .writer
             .flush()

@@ -129,15 +129,17 @@ async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
         removed_regions: client.get_topology().await?.removed_regions,
         succession: None,
     };
-    let mut writer = BackupWriter::create(path, header)?;
-    download_cut(
-        client,
-        &audit,
-        (transfer_count, &get_directory(path)?),
-        Ok,
-        |snapshot| writer.append_snapshot(&snapshot),
-    )
-    .await?;
+    let (mut writer, directory) = (BackupWriter::create(path, header)?, get_directory(path)?);
+    // The downloads continue while another thread verifies and writes a region.
+    let (sender, snapshots) = std::sync::mpsc::sync_channel(1);
+    let write_task = spawn_blocking(move || {
+        (snapshots.iter()).try_for_each(|snapshot| writer.append_snapshot(&snapshot))?;
+        anyhow::Ok(writer)
+    });
+    let send_snapshot = move |snapshot| Ok(sender.send(snapshot)?);
+    let result = download_cut(client, &audit, (transfer_count, &directory), Ok, send_snapshot).await;
+    let writer = write_task.await??;
+    result?;
     writer.commit_backup()?;
     Ok(audit)
 }

@@ -54,6 +54,7 @@ pub async fn get_metrics(
     let lock_holds = ConstHistogram(node.get_lock_holds());
     registry.register("lock_hold_seconds", "Holds of the node's lock", lock_holds);
     register_config_metrics(&mut registry, node);
+    register_blob_metrics(&mut registry, node);
     register_version_metrics(&mut registry, node);
     session.server.metrics.register_metrics(&mut registry);
     if let Ok(Ok(audits)) = timeout(DIRECTORY_TIMEOUT, fetch_audits(&session, 1)).await
@@ -128,6 +129,8 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("demotions", "Demotions of a failed voter proposed", replication.demotion_count),
         ("elections", "Elections won", replication.election_count),
         ("installed_snapshots", "Snapshots received", replication.installed_snapshot_count),
+        ("blob_received_bytes", "Bytes of blobs received from leaders", replication.received_blob_bytes),
+        ("repaired_replicas", "Replicas that reloaded their state after damage", replication.repaired_replica_count),
         ("membership_changes", "Membership entries applied", replication.membership_change_count),
     ]);
     register_gauges(registry, &[
@@ -136,6 +139,20 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
     ]);
     let delays = ConstHistogram(core.queueing_delays);
     registry.register("command_queueing_seconds", "Waits of commands at this node's leaders", delays);
+}
+
+#[rustfmt::skip]
+fn register_blob_metrics(registry: &mut Registry, node: &NodeHandle) {
+    let blobs = node.inspect_core(|core| core.get_replication().get_blob_store().get_statistics());
+    register_counters(registry, &[
+        ("blob_written_bytes", "Bytes written to pack files", blobs.written_bytes),
+        ("blob_read_bytes", "Bytes of blobs read from pack files", blobs.read_bytes),
+        ("damaged_blobs", "Blobs that failed their checksum or were unreadable", blobs.damaged_blob_count),
+    ]);
+    register_gauges(registry, &[
+        ("blob_live_bytes", "Bytes of the blobs in use", blobs.live_bytes),
+        ("blob_stored_bytes", "Bytes of all blobs in pack files", blobs.stored_bytes),
+    ]);
 }
 
 #[rustfmt::skip]
