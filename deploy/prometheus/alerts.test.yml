@@ -262,6 +262,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zinc_flux_damaged_blobs_total{job="zinc-flux", instance="a"}', values: 0x9 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxBlobDamaged, eval_time: 9m }
+      - alertname: ZincFluxBlobDamaged
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux, instance: a }
+            exp_annotations: { summary: "a found damage in a pack file" }
+
+  - interval: 1m
+    input_series:
       - { series: 'zinc_flux_peer_refused_connections_total{job="zinc-flux", instance="a"}', values: 0x9 1+1x30 }
     alert_rule_test:
       - { alertname: ZincFluxPeerRefused, eval_time: 14m }

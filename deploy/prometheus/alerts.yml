@@ -114,6 +114,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} could not start again with its files" }
 
+      - alert: ZincFluxBlobDamaged
+        expr: increase(zinc_flux_damaged_blobs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} found damage in a pack file" }
+
       - alert: ZincFluxPeerRefused
         expr: increase(zinc_flux_peer_refused_connections_total[5m]) > 0
         for: 5m

@@ -137,7 +137,14 @@ async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
         anyhow::Ok(writer)
     });
     let send_snapshot = move |snapshot| Ok(sender.send(snapshot)?);
-    let result = download_cut(client, &audit, (transfer_count, &directory), Ok, send_snapshot).await;
+    let result = download_cut(
+        client,
+        &audit,
+        (transfer_count, &directory),
+        Ok,
+        send_snapshot,
+    )
+    .await;
     let writer = write_task.await??;
     result?;
     writer.commit_backup()?;

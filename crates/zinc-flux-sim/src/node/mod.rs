@@ -12,7 +12,7 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use zinc_flux_cluster::{NodeCore, RequestError};
-use zinc_flux_storage::{FileSystem, DiskImage, SimulatedFileSystem};
+use zinc_flux_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 use zinc_flux_workload::{DiskDamage, StealPauses, StopMode};
 
 use crate::FaultPath;
