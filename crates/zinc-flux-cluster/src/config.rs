@@ -70,6 +70,10 @@ pub struct CoreConfig {
     pub max_slice_group_count: usize,
     /// Larger data of a snapshot is stored and sent as a blob.
     pub max_whole_snapshot_bytes: usize,
+    /// The memory of a region's accounts from which its snapshots pack them into blobs.
+    pub min_packed_account_bytes: usize,
+    /// The state bytes up to which a region lets others carry accounts to it.
+    pub max_carry_state_bytes: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -97,6 +101,8 @@ impl CoreConfig {
             min_apply_job_bytes: usize::MAX,
             max_slice_group_count: 512,
             max_whole_snapshot_bytes: 1 << 20,
+            min_packed_account_bytes: 1 << 20,
+            max_carry_state_bytes: zinc_flux_ledger::limits::MAX_REGION_STATE_BYTES,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }
@@ -138,6 +144,9 @@ pub struct Tuning {
     /// The largest cluster in which any two nodes connect directly. In a larger one, nodes that share
     /// no group or border reach each other through relays. `journal/relay.md` has the trade-off.
     pub max_full_mesh_node_count: u32,
+    /// The memory for decoded accounts that are not in use. Beyond half of it, idle ones are evicted, and
+    /// their state goes to the disk. `journal/account-pages.md` has the trade-off.
+    pub account_cache_bytes: u64,
 }
 
 impl Tuning {
@@ -172,6 +181,7 @@ impl Default for Tuning {
             max_fast_region_count: 6,
             location_report_interval_ms: 20_000,
             max_full_mesh_node_count: 64,
+            account_cache_bytes: 256 << 20,
         }
     }
 }

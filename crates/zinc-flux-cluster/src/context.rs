@@ -17,6 +17,7 @@ use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
 use crate::legacy::SealRecords;
 use crate::metrics::CoreMetrics;
+use crate::region::{AccountCache, AccountJobs};
 use crate::relay::{PathKind, RELAY_CHANNEL, Relay};
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
@@ -75,6 +76,8 @@ pub(crate) struct Context {
     pub(crate) outbound_requests: OutboundRequests,
     pub(crate) inbound_requests: InboundRequests,
     pub(crate) events: VecDeque<HostEvent>,
+    pub(crate) account_cache: AccountCache,
+    pub(crate) account_jobs: AccountJobs,
     pub(crate) metrics: CoreMetrics,
 }
 

@@ -33,6 +33,14 @@ pub struct CoreMetrics {
     pub misrouted_frame_count: u64,
     /// Messages that this node forwarded between two others.
     pub relayed_message_count: u64,
+    /// Accounts whose state this node has loaded from the disk for a request or a tick.
+    pub loaded_account_count: u64,
+    /// Idle accounts that have lost their decoded form. A leader counts each in two tables.
+    pub evicted_account_count: u64,
+    /// The approximate memory of the decoded accounts of regions that have many.
+    pub decoded_account_bytes: u64,
+    /// The memory of the packed accounts.
+    pub packed_account_bytes: u64,
     /// The regions that currently have a replica on this node.
     pub replica_count: u32,
     /// The regions that this node currently leads.

@@ -13,7 +13,7 @@ use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandBatch, CommandError,
     CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
     HistoryReceipts, KnownAccount, MergePayload, Occupancy, QuantityDefinition, QuantityId,
-    RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
+    Refusal, RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
 };
 
 use super::read_batch::{Read, ReadResult};
@@ -153,6 +153,8 @@ pub(crate) enum RegionPeerRequest {
     ReplayCommands(RegionId, Arc<CommandBatch>),
     /// Answers the `ReadFeed` or `ReadChanges` that was sent to this removed region, from its feed.
     ReadFrozenFeed(RegionId, Box<RegionRequest>),
+    /// Makes the leader refuse carries to this full region for a few seconds. Returns `Committed`.
+    RefuseCarries(RegionId, Refusal),
 }
 
 /// Anything that a region's leader serves.
@@ -213,6 +215,7 @@ impl AnyRegionRequest {
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::TraceAccounts(_)
+                | RegionPeerRequest::DropDepartures(_)
                 | RegionPeerRequest::UpdateRegistry(..),
             ) => phase != RegionPhase::Sealed,
             _ => phase == RegionPhase::Active || self.get_cut_epoch().is_some(),

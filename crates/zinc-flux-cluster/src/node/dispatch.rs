@@ -60,7 +60,7 @@ impl NodeCore {
         }
     }
 
-    /// Does the blob store's work in place, if the driver takes no snapshot jobs. Returns whether there was any.
+    /// Does the work on blobs and accounts in place, if the driver takes no snapshot jobs. Returns whether there was any.
     fn run_store_jobs(&mut self) -> bool {
         let (context, mut has_progress) = (&mut self.context, false);
         if context.config.min_snapshot_job_bytes == usize::MAX {
@@ -68,6 +68,7 @@ impl NodeCore {
                 (context.replication).finish_store_job(context.now.monotonic, job);
                 has_progress = true;
             }
+            has_progress |= self.regions.run_account_jobs(context);
             while let Some(job) = self.control.poll_upload_job() {
                 self.control.finish_upload_job(context, job);
                 has_progress = true;

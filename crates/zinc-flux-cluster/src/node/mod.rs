@@ -88,6 +88,8 @@ impl NodeCore {
             seal_records: SealRecords::new(&node_values),
             inbound_requests: Default::default(),
             events: Default::default(),
+            account_cache: Default::default(),
+            account_jobs: Default::default(),
             metrics: Default::default(),
         };
         Ok(Self {
@@ -267,14 +269,18 @@ impl NodeCore {
             .shards
             .poll_job()
             .map(|job| JobOwner::Shard(job.into()));
-        (shard_job.or_else(|| self.regions.poll_background_job().map(JobOwner::Region)))
-            .or_else(|| {
-                Some(JobOwner::Store(
-                    self.context.replication.poll_store_job()?.into(),
-                ))
-            })
-            .or_else(|| Some(JobOwner::Upload(self.control.poll_upload_job()?.into())))
-            .map(BackgroundJob)
+        (shard_job.or_else(|| {
+            self.regions
+                .poll_background_job(&mut self.context)
+                .map(JobOwner::Region)
+        }))
+        .or_else(|| {
+            Some(JobOwner::Store(
+                self.context.replication.poll_store_job()?.into(),
+            ))
+        })
+        .or_else(|| Some(JobOwner::Upload(self.control.poll_upload_job()?.into())))
+        .map(BackgroundJob)
     }
 
     /// Uses the result of `job`, from [`poll_background_job`](Self::poll_background_job).
@@ -349,7 +355,12 @@ impl NodeCore {
 
     /// Returns the node's totals and size.
     pub fn get_metrics(&self) -> CoreMetrics {
+        let (decoded_bytes, packed_bytes) = self.context.account_cache.measure_memory();
         CoreMetrics {
+            loaded_account_count: self.context.account_jobs.loaded_state_count,
+            evicted_account_count: self.context.account_cache.evicted_account_count,
+            decoded_account_bytes: decoded_bytes as u64,
+            packed_account_bytes: packed_bytes as u64,
             replica_count: self.regions.count_replicas() as u32,
             leader_count: self.regions.count_leaders() as u32,
             relayed_message_count: self.context.relay.get_forwarded_message_count(),

@@ -1,5 +1,6 @@
 //! The work that a node leaves to a thread without its lock.
 
+use super::account_jobs::AccountJob;
 use super::apply_jobs::ApplyJob;
 use super::snapshot_jobs::SnapshotJob;
 use super::state_jobs::StateJob;
@@ -22,6 +23,7 @@ pub(crate) enum JobOwner {
 pub(crate) struct RegionJob(pub(super) JobKind);
 
 pub(super) enum JobKind {
+    Account(AccountJob),
     Apply(ApplyJob),
     Snapshot(SnapshotJob),
     State(StateJob),
@@ -45,6 +47,7 @@ impl BackgroundJob {
     /// Returns the threads on which the job belongs.
     pub fn get_class(&self) -> JobClass {
         match &self.0 {
+            JobOwner::Region(RegionJob(JobKind::Account(job))) => job.get_class(),
             JobOwner::Region(RegionJob(JobKind::Apply(_))) => JobClass::Apply,
             JobOwner::Region(RegionJob(JobKind::Snapshot(_)))
             | JobOwner::Store(_)
@@ -63,6 +66,7 @@ impl BackgroundJob {
             JobOwner::Upload(job) => return job.run(),
         };
         match kind {
+            JobKind::Account(job) => job.run(),
             JobKind::Apply(job) => job.run(),
             JobKind::Snapshot(job) => job.encode(),
             JobKind::State(job) => job.run(),

@@ -1,5 +1,6 @@
 //! Passes a node's events, requests, frames and ticks to its region replicas.
 
+mod accounts;
 mod inputs;
 
 use std::borrow::Cow;

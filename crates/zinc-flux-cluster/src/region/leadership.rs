@@ -18,8 +18,9 @@ use super::commit_queue::{
     CommitQueue, CommittedTick, DeferredResponse, DeferredResponses, ProposeFunction,
 };
 use super::cut_pacing::{MarkerGate, SnapshotPacer};
+use super::full_notices::FullNotices;
 use super::handover::Handover;
-use super::reads::{ReadQueue, evaluate_read, needs_confirmation};
+use super::reads::{ReadQueue, answer_read, needs_confirmation};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
@@ -60,6 +61,7 @@ pub(super) struct Leadership {
     reads: ReadQueue,
     change_tracker: Option<Box<ChangeTracker>>,
     pub handover: Handover,
+    full_notices: FullNotices,
 }
 
 pub(super) fn build_ledger_config(context: &Context) -> LedgerConfig {
@@ -108,6 +110,7 @@ impl Leadership {
             released_responses: Vec::new(),
             reads: ReadQueue::default(),
             handover: Handover::default(),
+            full_notices: FullNotices::default(),
             change_tracker: None,
         }
     }
@@ -256,6 +259,7 @@ impl Leadership {
             context.emit_event(self.region, event);
             self.writes.account_gate.handle_arrival(account);
             self.writes.message_router.handle_arrival(account);
+            (self.full_notices).handle_arrival(context, state, from_region);
             if let Some(tracker) = &mut self.change_tracker {
                 tracker.record_arrival(state.get_applied_index(), account);
             }
@@ -303,6 +307,7 @@ impl Leadership {
         self.advance_writes(context, state);
         self.writes.queue.overload_meter.expire_overload(now);
         self.writes.delivery_sender.send_batches(context, state);
+        self.full_notices.advance(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
     }
 
@@ -446,6 +451,7 @@ impl Leadership {
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)
+                | RegionPeerRequest::RefuseCarries(..)
                 | RegionPeerRequest::ConfirmRecovery(_),
             ) => self.writes.queue.push(context, reply_to, request),
         };
@@ -539,7 +545,7 @@ impl Leadership {
                 Ok(RegionResponse::Status(self.get_status(state)))
             }
             DeferredResponse::Read(request) => {
-                evaluate_read(&self.exchange, state, self.term, request)
+                return answer_read(context, (state, self.term), reply_to, request);
             }
         };
         context.respond(reply_to, result.map(Response::Region));
@@ -564,9 +570,11 @@ impl Leadership {
             self.batch_deadline,
             self.writes.queue.overload_meter.get_next_timeout(),
             self.writes.cell_reads.get_next_timeout(now),
+            self.writes.state_gate.get_next_timeout(now),
             self.writes.account_gate.get_next_timeout(now),
             self.writes.message_router.get_next_timeout(now),
             self.writes.delivery_sender.get_next_timeout(now),
+            self.full_notices.get_next_timeout(),
             self.schedule.pause_deadline,
             self.writes.marker_gate.retry_time,
             self.handover.get_deadline(),

@@ -3,7 +3,9 @@
 //! A [`RegionHost`] holds one `Replica` per region, which holds a `Leadership` while it leads. Each
 //! other module owns one part of these three, and imports none of them, apart from `prefetch`.
 
+mod account_cache;
 mod account_gate;
+mod account_jobs;
 mod account_search;
 mod apply_jobs;
 mod background_job;
@@ -19,6 +21,7 @@ mod departures;
 mod failure;
 mod frame_clock;
 mod frames;
+mod full_notices;
 mod handover;
 mod host;
 mod leadership;
@@ -29,6 +32,7 @@ mod reads;
 mod replica;
 mod replica_set;
 mod snapshot_jobs;
+mod state_gate;
 mod state_jobs;
 mod status;
 mod takeover;
@@ -38,6 +42,8 @@ mod view_gate;
 mod write_queue;
 mod writes;
 
+pub(crate) use self::account_cache::AccountCache;
+pub(crate) use self::account_jobs::AccountJobs;
 pub(crate) use self::background_job::JobOwner;
 pub use self::background_job::{BackgroundJob, JobClass};
 pub(crate) use self::host::RegionHost;

@@ -8,10 +8,11 @@ mod batch;
 use std::collections::VecDeque;
 
 use zinc_flux_ledger::{
-    Account, AccountTrace, LinkExchange, QuantityId, RegionId, RegionPhase, RegionState,
+    Account, AccountTrace, Cut, CutMarker, QuantityId, RegionId, RegionPhase, RegionState,
 };
 use zinc_flux_replication::GroupId;
 
+use super::account_jobs::{PendingResponse, respond_with_accounts, respond_with_cut};
 use super::cell_reads::select_quantities;
 use super::commit_queue::DeferredResponse;
 use crate::context::Context;
@@ -69,17 +70,49 @@ impl ReadQueue {
     }
 }
 
-pub(super) fn evaluate_read(
-    _exchange: &LinkExchange,
+/// Answers `request` from `state` as it is now. A job first recounts or loads what the answer needs.
+pub(super) fn answer_read(
+    context: &mut Context,
+    (state, term): (&RegionState, u64),
+    reply_to: ReplyTo,
+    request: AnyRegionRequest,
+) {
+    let mut entry_keys = Vec::new();
+    let result = match request {
+        AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(CutMarker { epoch, .. }, _))
+        | AnyRegionRequest::Public(RegionRequest::ReadCut { epoch }) => {
+            match find_cut(state, epoch) {
+                Ok(cut) => {
+                    let reader = (reply_to, cut.border_ids.clone());
+                    return respond_with_cut(context, cut.report.clone(), reader);
+                }
+                Err(error) => Err(error),
+            }
+        }
+        AnyRegionRequest::Public(RegionRequest::ReadBatch(reads)) => Ok(RegionResponse::Reads(
+            batch::evaluate_batch(state, &reads, &mut entry_keys),
+        )),
+        request => evaluate_read(state, term, request),
+    };
+    match result {
+        Ok(response) => {
+            let response = PendingResponse {
+                response,
+                entry_keys,
+            };
+            respond_with_accounts(context, state.get_id(), reply_to, response);
+        }
+        Err(error) => context.respond(reply_to, Err(error)),
+    }
+}
+
+fn evaluate_read(
     state: &RegionState,
     term: u64,
     request: AnyRegionRequest,
 ) -> Result<RegionResponse, RequestError> {
     let request = match request {
         AnyRegionRequest::Public(request) => request,
-        AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker, _)) => {
-            return read_cut(state, marker.epoch);
-        }
         AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
             return Ok(RegionResponse::Trace(trace_account(state, request)));
         }
@@ -122,9 +155,6 @@ pub(super) fn evaluate_read(
             row_length,
             resolution,
         } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
-        RegionRequest::ReadBatch(reads) => {
-            RegionResponse::Reads(batch::evaluate_batch(state, &reads))
-        }
         RegionRequest::ReadState(key) => {
             RegionResponse::State(state.get_application_state().get(&key).cloned())
         }
@@ -135,7 +165,6 @@ pub(super) fn evaluate_read(
             let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
             RegionResponse::Feed(state.read_feed(after_sequence, max_count))
         }
-        RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
         request => unreachable!("{request:?} is not a read"),
     })
 }
@@ -196,17 +225,13 @@ fn read_merge_payload(state: &RegionState, term: u64) -> Result<RegionResponse, 
     ))
 }
 
-fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestError> {
+fn find_cut(state: &RegionState, epoch: u64) -> Result<&Cut, RequestError> {
     let region = state.get_id();
     if !(1..=state.get_epoch()).contains(&epoch) {
         let message = format!("no audit has epoch {epoch} in region {region}");
         return Err(ControlError::NotFound(message).into());
     }
-    let cut = (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })?;
-    Ok(RegionResponse::Cut(
-        Box::new((*cut.report).clone()),
-        cut.border_ids.clone(),
-    ))
+    (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })
 }
 
 /// Returns whether a deposed leader must not answer `request`. A departure stays true, and the

@@ -7,14 +7,20 @@ mod jobs;
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{AppliedRecord, RegionId, RegionLeader, RegionPhase, RegionState};
+use zinc_flux_ledger::{
+    AppliedRecord, EvictedAccounts, PackedAccounts, RegionId, RegionLeader, RegionPhase,
+    RegionState,
+};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupEvent, LogId, NodeId};
 
 use self::jobs::RunningJob;
+use super::account_cache::{TableKind, advance_table, is_large_table};
+use super::account_jobs::respond_with_cut;
 use super::apply_jobs::ReplicaState;
 use super::backlog::{Backlog, BacklogQueue, STEP_BYTES, apply_record};
 use super::cut_pacing::SnapshotPacer;
@@ -29,9 +35,7 @@ use super::tick_outcomes::TickOutcomes;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
-use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
-};
+use crate::message::{AnyRegionRequest, RegionPeerRequest, RegionRequest, get_group_id};
 use crate::request::ReplyTo;
 
 /// A tick is expected to commit within this time after it is due.
@@ -94,6 +98,8 @@ pub(super) struct Replica {
     pub leadership: Option<Box<Leadership>>,
     pub tick_outcomes: TickOutcomes,
     pub failures: FailureHistory,
+    /// When the sweep of the committed accounts continues, if one is in progress.
+    sweep_time: Option<Duration>,
     is_host_ready: bool,
     /// The readiness that elections currently assume.
     is_electable: bool,
@@ -116,6 +122,7 @@ impl Replica {
             leadership: None,
             tick_outcomes: TickOutcomes::default(),
             failures,
+            sweep_time: None,
             is_host_ready,
             is_electable: is_host_ready,
         }
@@ -294,8 +301,8 @@ impl Replica {
         let region = self.state.get_id();
         if let AnyRegionRequest::Peer(RegionPeerRequest::ReadInitialCut) = request {
             // Any committed state satisfies this request, and no border has been replaced yet.
-            let response = RegionResponse::Cut(self.state.build_cut_report().into(), Vec::new());
-            return context.respond(reply_to, Ok(Response::Region(response)));
+            let report = self.state.capture_cut_report();
+            return respond_with_cut(context, report, (reply_to, Vec::new()));
         }
         // The origin's view has each quantity of a read, so the region will add a missing one.
         let lacks_quantity = matches!(&request, AnyRegionRequest::Public(read)
@@ -349,14 +356,56 @@ impl Replica {
         self.elected_term = None;
         self.forget_term();
         self.release_from_host(context);
-        if let Some(leadership) = self.leadership.take() {
+        if let Some(mut leadership) = self.leadership.take() {
+            context.account_cache.forget_leader(self.state.get_id());
+            if let Some(leader) = (leadership.leader)
+                .take_if(|leader| is_large_table(leader.get_account_pager().get_table()))
+            {
+                context.account_jobs.drop_value(leader);
+            }
             leadership.redirect_requests(context);
             self.failures.send_history(context, self.state.get_id());
         }
     }
 
+    /// Makes both tables use `accounts`, which result from the committed one, and starts their sweeps.
+    pub fn adopt_packed_accounts(
+        &mut self,
+        context: &mut Context,
+        accounts: Arc<PackedAccounts>,
+        evicts_accounts: bool,
+    ) {
+        let mut evicted = EvictedAccounts::default();
+        (self.state.get_account_pager()).adopt_packed(&accounts, evicts_accounts, &mut evicted);
+        self.sweep_accounts(context, evicted);
+        if let Some(leadership) = &mut self.leadership {
+            (leadership.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
+        }
+    }
+
+    fn sweep_accounts(&mut self, context: &mut Context, evicted: EvictedAccounts) {
+        let key = (self.state.get_id(), TableKind::Committed);
+        self.sweep_time = advance_table(context, key, self.state.get_account_pager(), evicted);
+    }
+
     /// Does everything that is due, and returns the time at which more will be.
     pub fn advance(
+        &mut self,
+        context: &mut Context,
+        condition: NodeCondition,
+        shared: &mut SharedResources,
+    ) -> Result<Option<Duration>, FatalError> {
+        if self
+            .sweep_time
+            .is_some_and(|time| time <= context.now.monotonic)
+        {
+            self.sweep_accounts(context, EvictedAccounts::default());
+        }
+        let timeout = self.advance_leadership(context, condition, shared)?;
+        Ok(timeout.into_iter().chain(self.sweep_time).min())
+    }
+
+    fn advance_leadership(
         &mut self,
         context: &mut Context,
         condition: NodeCondition,
@@ -516,6 +565,11 @@ fn handle_applied(
     state: &mut RegionState,
     applied: &AppliedRecord,
 ) {
+    let key = (state.get_id(), TableKind::Committed);
+    (context.account_cache).record_table(&context.config, key, state.get_accounts());
+    if applied.marker.is_some() {
+        (state.list_cut_reports()).for_each(|report| context.account_jobs.recount_cut(report));
+    }
     if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
         let now = context.now.monotonic;
         cut_retention.track_snapshot(now, state, marker.epoch, leadership.is_some());

@@ -16,7 +16,9 @@ use super::cell_reads::CellReads;
 use super::commit_queue::{CommitQueue, DeferredResponse, ProposeFunction};
 use super::cut_pacing::MarkerGate;
 use super::delivery_sender::DeliverySender;
+use super::full_notices::NOTICE_DURATION;
 use super::message_router::MessageRouter;
+use super::state_gate::StateGate;
 use super::view_gate::ViewGate;
 use super::write_queue::WriteQueue;
 use crate::clocks::GroupClock;
@@ -45,6 +47,7 @@ pub(super) struct WriteExecutor {
     pub queue: WriteQueue,
     pub marker_gate: MarkerGate,
     view_gate: ViewGate,
+    pub state_gate: StateGate,
     pub account_gate: AccountGate,
     pub message_router: MessageRouter,
     pub delivery_sender: DeliverySender,
@@ -65,6 +68,7 @@ impl WriteExecutor {
             queue: WriteQueue::new(region),
             marker_gate,
             view_gate: ViewGate::default(),
+            state_gate: StateGate::default(),
             account_gate: AccountGate::default(),
             message_router: MessageRouter::default(),
             delivery_sender: DeliverySender::default(),
@@ -100,8 +104,10 @@ impl WriteExecutor {
             && context.slices.may_execute(leader.get_id())
             && let Some((reply_to, request)) =
                 gate.poll_request(context, leader, |context, leader| {
-                    (self.view_gate).poll_request(context, leader, |context| {
-                        self.queue.pop(context, admits_markers)
+                    (self.state_gate).poll_request(context, (leader, state), |context, leader| {
+                        (self.view_gate).poll_request(context, leader, |context| {
+                            self.queue.pop(context, admits_markers)
+                        })
                     })
                 })
         {
@@ -127,9 +133,14 @@ impl WriteExecutor {
         if !context.slices.may_execute(leader.get_id())
             && (!self.queue.is_empty()
                 || gate.has_released_requests()
+                || self.state_gate.has_released_requests()
                 || self.view_gate.has_finished_refreshes())
         {
             context.slices.postpone_execution(leader.get_id());
+        }
+        self.state_gate.advance(context, leader);
+        if leader.get_phase() == RegionPhase::Stopped {
+            self.state_gate.advance_evacuation(context, leader, state);
         }
         if leader.get_phase() == RegionPhase::Active {
             self.message_router.advance(context, leader);
@@ -159,6 +170,7 @@ impl WriteExecutor {
     pub fn into_origins(mut self, context: &mut Context) -> impl Iterator<Item = ReplyTo> + use<> {
         (self.queue.take_origins(context).into_iter())
             .chain(self.view_gate.into_origins())
+            .chain(self.state_gate.take_origins())
             .chain(self.account_gate.into_origins())
             .chain(self.cell_reads.into_origins())
     }
@@ -263,6 +275,9 @@ fn execute_write(
             return Ok(DeferredResponse::Read(request));
         }
         Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
+        Peer(RegionPeerRequest::RefuseCarries(region, refusal)) => {
+            leader.refuse_carries(region, refusal, NOTICE_DURATION)
+        }
         Peer(RegionPeerRequest::ConfirmRecovery(count)) => {
             leader.set_reported_recovery_count(count)
         }

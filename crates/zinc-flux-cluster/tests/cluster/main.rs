@@ -18,6 +18,7 @@ mod healing;
 mod health;
 mod healthy_hosts;
 mod history;
+mod idle_accounts;
 mod known_limits;
 mod large_regions;
 mod operator;

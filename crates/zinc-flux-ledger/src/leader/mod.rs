@@ -9,6 +9,7 @@ mod administration;
 mod checkpoint;
 mod commands;
 mod escrow;
+mod evacuation;
 mod format_version;
 mod inbound;
 mod key_clock;
@@ -98,6 +99,8 @@ pub struct RegionLeader {
     tick_searches: TickSearches,
     /// The addressees of newly held messages.
     unrouted_accounts: Vec<AccountId>,
+    /// The region to which this one sends its accounts, because it is being removed.
+    evacuation_heir: Option<RegionId>,
     /// The states on disk that ticks have asked for.
     requested_states: Vec<AccountState>,
     /// The history of the deliveries that this leader creates.
@@ -151,6 +154,7 @@ impl RegionLeader {
                 .keys()
                 .map(|&(account, _)| account))
             .collect(),
+            evacuation_heir: None,
             requested_states: Vec::new(),
             history_id: state.deliveries.get_history_id(),
             command_buffers: Default::default(),

@@ -75,6 +75,10 @@ pub enum StepError {
     AccountUnresolved(AccountId),
     #[error("region {0} has not acknowledged its deliveries")]
     DeliveryPending(RegionId),
+    #[error("it has yet to send {0} accounts to its heir")]
+    AccountsRemain(usize),
+    #[error("the account registry has yet to learn where {0} of its accounts have gone")]
+    DeparturesRemain(usize),
     #[error("the heir's cells cannot hold the units of quantity {0}")]
     CellsFull(QuantityId),
     #[error(
@@ -181,10 +185,13 @@ impl RegionLeader {
                 self.checkpoint_fields();
                 TopologyEvent::SetPhase(RegionPhase::Stopped)
             }
-            StepAction::Seal { heir } => match self.logged.list_delivery_streams().next() {
-                Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
-                None => TopologyEvent::Seal(heir),
-            },
+            StepAction::Seal { heir } => {
+                self.check_evacuated(heir)?;
+                if let Some(stream) = self.logged.list_delivery_streams().next() {
+                    return Err(StepError::DeliveryPending(stream.to_region));
+                }
+                TopologyEvent::Seal(heir)
+            }
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
             StepAction::Inherit(mut payload, mut regions, feeds, receipts) => {
                 self.credit_merge_payload_cells(&mut payload)?;

@@ -153,6 +153,11 @@ impl RegionState {
         self.cuts.find_cut(epoch)
     }
 
+    /// Iterates over the reports of the retained cuts.
+    pub fn list_cut_reports(&self) -> impl Iterator<Item = &LazyReport> {
+        self.cuts.cuts.iter().map(|cut| &cut.report)
+    }
+
     /// Returns the approximate size of the retained cut snapshots.
     pub fn get_cut_snapshot_bytes(&self) -> usize {
         self.cuts.measure_snapshots()

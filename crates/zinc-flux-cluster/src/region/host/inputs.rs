@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitId, CommitOutcome, HostEventKind};
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
+use crate::region::account_cache::{TableKind, is_large_table};
 use crate::region::apply_jobs::ApplyJob;
 use crate::region::background_job::{JobKind, RegionJob};
 use crate::region::failure::FailureHistory;
@@ -168,6 +169,10 @@ impl RegionHost {
             }
             (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
                 replica.discard_history(context);
+                if is_large_table(replica.state.get_accounts()) {
+                    (context.account_jobs).drop_value(replica.state.get_accounts().clone());
+                }
+                context.account_cache.forget_region(region);
                 self.replicas.remove(region);
                 self.shared.cut_retention.recount_region(region, None);
                 if context.routes.get_view().removals.is_deleted(region) {
@@ -181,7 +186,11 @@ impl RegionHost {
         Ok(())
     }
 
-    fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
+    fn load_state(&mut self, context: &mut Context, region: RegionId, mut state: RegionState) {
+        (state.get_account_pager()).set_packing_threshold(context.config.min_packed_account_bytes);
+        let (cache, key) = (&mut context.account_cache, (region, TableKind::Committed));
+        cache.forget_region(region);
+        cache.record_table(&context.config, key, state.get_accounts());
         (self.large_regions).update_timeouts(context, region, Some(&state));
         if let Some(replica) = self.replicas.mark_dirty(region) {
             replica.discard_history(context);
@@ -265,6 +274,7 @@ impl RegionHost {
 
     pub fn finish_job(&mut self, context: &mut Context, job: RegionJob) -> Result<(), FatalError> {
         match job.0 {
+            JobKind::Account(job) => self.finish_account_job(context, job),
             JobKind::Apply(job) => {
                 job.run();
                 for loan in &job.loans {
@@ -287,10 +297,11 @@ impl RegionHost {
         Ok(())
     }
 
-    pub fn poll_background_job(&mut self) -> Option<RegionJob> {
+    pub fn poll_background_job(&mut self, context: &mut Context) -> Option<RegionJob> {
         let state_job = self.shared.state_jobs.poll_job().map(JobKind::State);
         let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
-        let job = state_job.or_else(poll_snapshot_job);
+        let job = (state_job.or_else(poll_snapshot_job))
+            .or_else(|| self.poll_account_job(context).map(JobKind::Account));
         (job.or_else(|| self.poll_apply_job().map(JobKind::Apply))).map(RegionJob)
     }
 

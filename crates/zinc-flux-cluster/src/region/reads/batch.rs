@@ -25,11 +25,19 @@ pub(super) fn compute_read_limit(request_count: usize) -> usize {
     (SHARED_READ_COUNT / (request_count + 1)).clamp(1, MAX_BATCH_READ_COUNT)
 }
 
-pub(super) fn evaluate_batch(state: &RegionState, reads: &[Read]) -> Vec<ReadResult> {
+/// The result for an entry that is on disk is its account. `entry_keys` gets its index and its key.
+pub(super) fn evaluate_batch(
+    state: &RegionState,
+    reads: &[Read],
+    entry_keys: &mut Vec<(usize, String)>,
+) -> Vec<ReadResult> {
     let mut results = Vec::with_capacity(reads.len());
     let (max_bytes, mut byte_count) = (MIN_RESULT_BYTES + reads.len() * RESULT_BYTES_PER_READ, 0);
     for read in reads {
         let result = evaluate_read(state, read).unwrap_or(ReadResult::AccountAbsent);
+        if let (Read::State(_, key), ReadResult::Account(_)) = (read, &result) {
+            entry_keys.push((results.len(), key.clone()));
+        }
         byte_count += match &result {
             ReadResult::Account(account) => estimate_account_bytes(account),
             ReadResult::State(Some(entry)) => entry.value.len(),
@@ -48,9 +56,12 @@ fn evaluate_read(state: &RegionState, read: &Read) -> Option<ReadResult> {
     let accounts = state.get_accounts();
     Some(match read {
         Read::Account(account) => ReadResult::Account(accounts.get(account)?.clone()),
-        Read::State(Some(account), key) => {
-            ReadResult::State(accounts.get(account)?.state.get(key).cloned())
-        }
+        Read::State(Some(account), key) => match accounts.get(account)? {
+            account if account.state.is_loaded() => {
+                ReadResult::State(account.state.get(key).cloned())
+            }
+            account => ReadResult::Account(account.clone()),
+        },
         Read::State(None, key) => {
             ReadResult::State(state.get_application_state().get(key).cloned())
         }

@@ -291,10 +291,8 @@ fn removal_completes_if_its_payload_takes_36_seconds_to_the_heir() {
     check_slow_removal(&Vec::from_iter(paths));
 }
 
-/// An open bug. A node applies an inheritance as one record, and serves no other region meanwhile.
-/// Virtual time omits that work, so this counts the accounts that one step of the harness applies.
+/// Virtual time omits the work of a step, so this counts the accounts that one step of the harness applies.
 #[test]
-#[should_panic(expected = "one step applies every inherited account")]
 fn heir_applies_the_accounts_of_a_large_region_in_parts() {
     const ACCOUNT_COUNT: usize = 20_000;
     let mut cluster = TestCluster::with_world(3, 2, 60.0);

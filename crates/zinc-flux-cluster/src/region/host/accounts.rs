@@ -1,0 +1,101 @@
+//! Starts and finishes the [account jobs](crate::region::account_jobs) of a node.
+
+use zinc_flux_blob::BlobError;
+use zinc_flux_ledger::RegionId;
+
+use super::RegionHost;
+use crate::context::Context;
+use crate::message::get_group_id;
+use crate::region::account_jobs::{AccountJob, LoadUse, send_cut};
+
+impl RegionHost {
+    /// Does the work of every job in place. Returns whether there was any.
+    pub fn run_account_jobs(&mut self, context: &mut Context) -> bool {
+        let mut has_progress = false;
+        while let Some(job) = self.poll_account_job(context) {
+            self.finish_account_job(context, job);
+            has_progress = true;
+        }
+        has_progress
+    }
+
+    pub(super) fn poll_account_job(&mut self, context: &mut Context) -> Option<AccountJob> {
+        if let Some(job) = context.account_jobs.poll_job() {
+            return Some(job);
+        }
+        let regions = (context.account_cache).begin_job(&context.config, context.now.monotonic);
+        if regions.is_empty() {
+            return None;
+        }
+        let tables = regions.into_iter().filter_map(|region| {
+            let state = &mut self.replicas.get_mut(region)?.state;
+            Some((region, state.get_account_pager().begin_packing()))
+        });
+        let store = context.replication.get_blob_store().clone();
+        Some(AccountJob::for_packing(tables.collect(), store))
+    }
+
+    pub(super) fn finish_account_job(&mut self, context: &mut Context, mut job: AccountJob) {
+        job.run();
+        match job {
+            AccountJob::Load(loads) => {
+                for load in loads {
+                    let region = load.region;
+                    match (load.load_use, &load.result) {
+                        (LoadUse::Leader, _) => _ = self.replicas.mark_dirty(region),
+                        (LoadUse::Response(reply_to, response), Ok(())) => {
+                            response.send(context, reply_to);
+                        }
+                        (LoadUse::Response(reply_to, _), Err(_)) => {
+                            context.redirect_origin(reply_to, get_group_id(region));
+                        }
+                    }
+                    if let Err(error) = load.result {
+                        self.report_unreadable_state(context, region, &error);
+                    }
+                }
+            }
+            AccountJob::Recount(cuts) => {
+                for (report, reader) in cuts {
+                    (reader.into_iter()).for_each(|reader| send_cut(context, &report, reader));
+                }
+            }
+            AccountJob::Pack(regions, _) => {
+                let evicts_accounts = context.account_cache.needs_eviction(&context.config);
+                let mut has_failed = false;
+                for packed in regions {
+                    let is_current = context.account_cache.accept_result(packed.region);
+                    has_failed |= !matches!(packed.result, Some(Ok(_)));
+                    match (packed.result, self.replicas.mark_dirty(packed.region)) {
+                        (Some(Ok(accounts)), Some(replica)) if is_current => {
+                            replica.adopt_packed_accounts(context, accounts, evicts_accounts);
+                        }
+                        (Some(Err(error)), _) if is_current => {
+                            self.report_unreadable_state(context, packed.region, &error);
+                        }
+                        _ => {}
+                    }
+                }
+                (context.account_cache).end_job(context.now.monotonic, has_failed);
+            }
+            AccountJob::Drop(_) => {}
+        }
+    }
+
+    /// Makes the replica of `region` fetch its state again, and the requests that wait for it retry.
+    fn report_unreadable_state(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        error: &BlobError,
+    ) {
+        tracing::error!(region = region.0, %error, "the state of an account is unreadable");
+        let group = get_group_id(region);
+        if let Some(leadership) = self.mark_leader_dirty(region) {
+            for reply_to in leadership.writes.state_gate.take_origins() {
+                context.redirect_origin(reply_to, group);
+            }
+        }
+        context.replication.report_damage(group);
+    }
+}
