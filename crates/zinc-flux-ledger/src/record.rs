@@ -258,6 +258,8 @@ pub(crate) enum Event {
     RenumberTail(NumberSkip),
     /// The directory's revision of the checkpoint modes, and those modes that it changes.
     SetCheckpointModes(u64, Vec<(QuantityId, CheckpointMode)>),
+    /// Like `SettleEpoch`, in a world of this many regions.
+    SettleEpochAmong(u64, u32),
 }
 
 impl<'a> Entry<'a> {

@@ -150,6 +150,11 @@ impl SliceScheduler {
             .inspect(|_| *count += 1)
     }
 
+    /// Returns whether the call may do another `step`.
+    pub fn has_steps(&self, step: RequestStep) -> bool {
+        self.step_counts[step as usize] < MAX_STEP_COUNT
+    }
+
     /// Counts a large step as `step_count` further ones.
     pub fn charge_steps(&mut self, step: RequestStep, step_count: usize) {
         let count = &mut self.step_counts[step as usize];

@@ -13,9 +13,9 @@ use super::RequestId;
 /// The most shards of a registry. Their groups have the IDs below the directory's.
 const MAX_SHARD_COUNT: u32 = 64;
 /// The most accounts in a frequent request or log entry. A node handles each in one step.
-pub(crate) const MAX_STEP_ACCOUNT_COUNT: usize = 1024;
+pub(crate) const MAX_STEP_ACCOUNT_COUNT: usize = 512;
 /// The most accounts in any other request, and in one page of a region's accounts.
-pub(crate) const MAX_BATCH_ACCOUNT_COUNT: usize = 4096;
+pub(crate) const MAX_BATCH_ACCOUNT_COUNT: usize = 2048;
 /// How long a search for an account, and each of its requests to a shard, may take.
 pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout of a [`LocatorRequest`], whose last request may begin just before its deadline.

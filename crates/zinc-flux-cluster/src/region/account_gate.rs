@@ -20,8 +20,8 @@ use super::account_search::{read_resolutions, request_partial_resolutions, reque
 use super::cut_pacing::MarkerGate;
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, Claimant, Grant, RegionPeerRequest, RegionRequest, RequestError, RequestId,
-    RequestResult, Resolution, ShardId,
+    AnyRegionRequest, Claimant, Grant, MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest,
+    RequestError, RequestId, RequestResult, Resolution, ShardId,
 };
 use crate::request::ReplyTo;
 
@@ -29,6 +29,12 @@ use crate::request::ReplyTo;
 const MAX_PARKED_COST: usize = 32 << 20;
 /// What each missing account counts against that limit.
 const MISSING_ACCOUNT_COST: usize = 256;
+/// What each account of a page for the registry costs a slice.
+const LISTED_ACCOUNT_COST: usize = 64;
+/// One review takes the results of about this many accounts, and the next follows `REVIEW_INTERVAL` later.
+const MAX_REVIEW_WEIGHT: usize = 768;
+const GRANT_WEIGHT: usize = 4;
+const REVIEW_INTERVAL: Duration = Duration::from_micros(100);
 /// How long a request waits if all its commands lack an account. It is below the request's timeout.
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// How long a request waits if it also has other commands, for a parcel or an offer in transit, or
@@ -167,6 +173,10 @@ impl AccountGate {
                 if self.revoke_grants(list.reset) {
                     leader.revoke_claims(|account| list.includes_account(account));
                 }
+                let listed_count = leader.count_accounts().min(MAX_BATCH_ACCOUNT_COUNT);
+                context
+                    .slices
+                    .charge_cost(listed_count * LISTED_ACCOUNT_COST);
                 leader.append_barrier();
             }
             _ => {
@@ -356,9 +366,15 @@ impl AccountGate {
         self.committed_pointer_version = state.get_pointer_version();
         leader.set_committed_pointer_version(self.committed_pointer_version);
         leader.expire_tick_locations(now);
-        let searches: Vec<_> = (self.finished_searches)
-            .extract_if(.., |search| admits_markers || !search.has_grant)
-            .collect();
+        let (mut weight, mut has_remainder) = (0, false);
+        let is_due = |search: &mut FinishedSearch| {
+            has_remainder = weight >= MAX_REVIEW_WEIGHT;
+            let is_due = !has_remainder && (admits_markers || !search.has_grant);
+            let account_weight = if search.has_grant { GRANT_WEIGHT } else { 1 };
+            weight += usize::from(is_due) * search.accounts.len() * account_weight;
+            is_due
+        };
+        let searches: Vec<_> = self.finished_searches.extract_if(.., is_due).collect();
         for search in searches {
             self.finish_search(now, leader, search);
         }
@@ -370,6 +386,9 @@ impl AccountGate {
         }
         if self.review_time.take_if(|time| *time <= now).is_some() {
             self.recheck_requests(context, leader);
+        }
+        if has_remainder {
+            self.schedule_review(now + REVIEW_INTERVAL);
         }
     }
 

@@ -27,9 +27,9 @@ const MAX_WAITER_COUNT: usize = 16_384;
 const MIN_RESCAN_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESCAN_DELAY: Duration = Duration::from_secs(300);
 /// A scan takes no further page while this many of its log entries are unapplied.
-const MAX_PENDING_MERGE_COUNT: usize = 64;
+const MAX_PENDING_MERGE_COUNT: usize = 16;
 /// The listed accounts that count as one step of a slice.
-const STEP_ACCOUNT_COUNT: usize = 64;
+const STEP_ACCOUNT_COUNT: usize = 32;
 /// The most regions, and the most duplicates, that a status names.
 const MAX_SAMPLE_COUNT: usize = 8;
 

@@ -34,7 +34,7 @@ const RESERVED_REQUEST_COUNT: usize = 32;
 /// After this time without an answer, a speculative search asks the shard's leader.
 const SPECULATION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The searches of one request or response that count as one step of a slice.
-const STEP_SEARCH_COUNT: usize = 16;
+const STEP_SEARCH_COUNT: usize = 8;
 
 /// Who awaits a search.
 #[derive(Clone, Copy)]
@@ -92,6 +92,8 @@ pub(crate) struct AccountLocator {
     search_count: usize,
     /// No queue is empty.
     region_queues: BTreeMap<RegionId, VecDeque<RegionSteps>>,
+    /// The ID from which the search for the next of those queues starts.
+    region_cursor: u32,
     /// The number of pending requests of each region that has any.
     region_request_counts: BTreeMap<RegionId, usize>,
     shard_queues: BTreeMap<ShardId, ShardQueue>,
@@ -275,7 +277,22 @@ impl AccountLocator {
     /// Sends the queued requests to regions that the limits admit. Returns whether there were any.
     fn send_region_requests(&mut self, context: &mut Context) -> bool {
         let previous_count = self.pending_requests.len();
-        self.region_queues.retain(|&region, queue| {
+        // The regions take turns, and a call visits none after its last step.
+        for _ in 0..self.region_queues.len() {
+            if self.pending_requests.len() >= MAX_PENDING_REQUEST_COUNT
+                || !context.slices.has_steps(RequestStep::SendSearch)
+            {
+                break;
+            }
+            let later_regions = self.region_queues.range(RegionId(self.region_cursor)..);
+            let Some((&region, _)) = later_regions.chain(&self.region_queues).next() else {
+                break;
+            };
+            self.region_cursor = region.0.wrapping_add(1);
+            let queue = self
+                .region_queues
+                .get_mut(&region)
+                .expect("the region was listed");
             while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
                 && (self.pending_requests.len() < MAX_SHARED_REQUEST_COUNT
                     || self.region_request_counts.get(&region) < Some(&RESERVED_REQUEST_COUNT))
@@ -295,8 +312,10 @@ impl AccountLocator {
                 *self.region_request_counts.entry(region).or_default() += 1;
                 (self.pending_requests).insert(id, PendingRequest::Region(region, steps.into()));
             }
-            !queue.is_empty()
-        });
+            if queue.is_empty() {
+                self.region_queues.remove(&region);
+            }
+        }
         self.pending_requests.len() > previous_count
     }
 

@@ -22,8 +22,8 @@ use crate::message::{
 use crate::request::Requester;
 
 /// The number of pending pages is this divided by the size of recent pages, within `PAGE_COUNT_RANGE`.
-const PENDING_ACCOUNT_COUNT: usize = 1 << 15;
-const PAGE_COUNT_RANGE: (usize, usize) = (16, 256);
+const PENDING_ACCOUNT_COUNT: usize = 1 << 14;
+const PAGE_COUNT_RANGE: (usize, usize) = (8, 256);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the regions whose request failed are asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -83,7 +83,7 @@ impl Scan {
             retry_time: None,
             silent_regions: BTreeSet::new(),
             received_pages: VecDeque::new(),
-            recent_page_length: PENDING_ACCOUNT_COUNT / 64,
+            recent_page_length: PENDING_ACCOUNT_COUNT / 32,
             listings,
         }
     }
@@ -165,6 +165,7 @@ impl Scan {
         let Some(page @ (region, _)) = self.pending_pages.remove(&id) else {
             return;
         };
+        self.recent_page_length = self.recent_page_length * 15 / 16;
         if let Err(RequestError::RegionRemoved { heir, .. }) = result {
             // Its heir may have been read already, or may not be listed.
             self.silent_regions.remove(&region);
@@ -191,7 +192,7 @@ impl Scan {
         {
             self.queued_pages.push_back((region, AccountId(next_id)));
         }
-        self.recent_page_length = accounts.len().max(self.recent_page_length * 31 / 32);
+        self.recent_page_length = self.recent_page_length.max(accounts.len());
         self.received_pages.push_back(Page {
             region,
             accounts,

@@ -23,7 +23,7 @@ use crate::message::{RequestId, RequestResult, ShardId, ShardRequest, ShardStatu
 use crate::request::ReplyTo;
 
 /// The entries that count as one step of a slice.
-const STEP_ENTRY_COUNT: usize = 8;
+const STEP_ENTRY_COUNT: usize = 4;
 
 #[derive(Default)]
 struct ShardReplica {

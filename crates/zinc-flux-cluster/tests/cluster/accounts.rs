@@ -421,7 +421,7 @@ fn a_burst_of_creations_shares_the_commits_of_the_registry() {
     }
 }
 
-fn import_accounts(snapshot: &mut Bytes, accounts: impl IntoIterator<Item = AccountId>) {
+pub fn import_accounts(snapshot: &mut Bytes, accounts: impl IntoIterator<Item = AccountId>) {
     let definition = RegionState::decode_snapshot(snapshot)
         .unwrap()
         .get_definition();
@@ -518,6 +518,38 @@ fn creation_waits_until_a_rebuild_has_read_every_region() {
     assert_eq!(
         cluster.pay_account(REGION_0, account),
         expect_moved(account, LAST_REGION)
+    );
+}
+
+#[test]
+fn lookups_and_transfers_work_while_a_rebuild_waits_for_a_region() {
+    let mut cluster = start_cluster();
+    let [payer, account] = [0, 1].map(find_shard_account);
+    assert_eq!(cluster.pay_account(REGION_0, payer), Ok(None));
+    assert_eq!(cluster.pay_account(MIDDLE_REGION, account), Ok(None));
+    cluster.set_partition(6..9, 1);
+    (cluster.execute_request(0, Request::ScanRegistry { is_rebuild: true })).unwrap();
+    let new_account = list_shard_accounts(1).nth(1).unwrap();
+    assert_eq!(
+        cluster.pay_account(REGION_0, new_account),
+        expect_unresolved(new_account)
+    );
+
+    assert_eq!(cluster.locate_account(account, None), Some((4, 1)));
+    let transfer = Operation::Transfer {
+        account: payer,
+        to_account: account,
+        assets: zinc_flux_ledger::AssetSelection::from_amount(ORE, 1),
+    };
+    assert_eq!(cluster.execute_batch(REGION_0, vec![transfer]), [Ok(None)]);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.locate_account(account, None), Some((4, 2)));
+    assert!(
+        !cluster.get_status(0).shards[1]
+            .status
+            .as_ref()
+            .unwrap()
+            .is_complete
     );
 }
 

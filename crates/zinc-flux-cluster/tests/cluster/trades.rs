@@ -1,6 +1,7 @@
 //! Carries to distant regions, transfers and offers, in a row of nine regions.
 
 mod clocks;
+mod floods;
 mod lost_offers;
 mod merges;
 mod offer_ids;

@@ -112,6 +112,11 @@ impl RegionLeader {
         self.logged.accounts.holds_account(account)
     }
 
+    /// Returns the number of accounts, uncommitted changes included.
+    pub fn count_accounts(&self) -> usize {
+        self.logged.get_accounts().len()
+    }
+
     /// Returns `None` if the region holds `account`, has claimed it or has not committed its carry. A
     /// command then needs nothing from the registry.
     pub fn find_missing_account(

@@ -167,7 +167,8 @@ impl RegionLeader {
     /// create a delivery of an earlier epoch.
     pub fn settle_epoch(&mut self, epoch: u64) {
         if self.logged.deliveries.needs_settlement(epoch) {
-            self.append_event(&Event::SettleEpoch(epoch));
+            let region_count = self.registry_facts.regions.count_regions();
+            self.append_event(&Event::SettleEpochAmong(epoch, region_count));
         }
     }
 

@@ -254,6 +254,7 @@ impl RegionState {
                 | Event::Format1Arrival { .. }
                 | Event::ReleaseDeliveries(..)
                 | Event::SettleEpoch(_)
+                | Event::SettleEpochAmong(..)
                 | Event::KeyClock(_)
                 | Event::TrackRecentKeys
                 | Event::RetainUnorderedKeys
@@ -339,7 +340,10 @@ impl RegionState {
                 self.log_delivery_surplus(quantity, surplus)?
             }
             Event::LostTotal(quantity, total) => self.log_lost_total(quantity, total)?,
-            Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
+            Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch, None),
+            Event::SettleEpochAmong(epoch, region_count) => {
+                self.deliveries.settle_epoch(epoch, Some(region_count))
+            }
             Event::Format1Arrival { link, parcel } => {
                 let parcel = parcel.into();
                 self.apply_event(Event::Arrival { link, parcel }, format_version, summary)?;

@@ -12,7 +12,9 @@ use smallvec::SmallVec;
 
 use super::Undo;
 use super::message::{Message, MessageKind};
-use super::receipts::{DeliveryPosition, HistoryId, HistoryReceipts, UNNAMED_HISTORY_ID};
+use super::receipts::{
+    DeliveryPosition, HistoryId, HistoryReceipts, UNNAMED_HISTORY_ID, compute_settled_limit,
+};
 use super::sizes::measure_parcel;
 use crate::audit::{DeliveryCut, add_totals};
 use crate::codec::{DecodeError, check_field};
@@ -452,10 +454,11 @@ impl Deliveries {
                 || (self.list_unsettled_receipts()).any(|(_, receipt_epoch)| receipt_epoch < epoch))
     }
 
-    pub fn settle_epoch(&mut self, epoch: u64) {
+    pub fn settle_epoch(&mut self, epoch: u64, region_count: Option<u32>) {
         (self.settled_epoch, self.is_epoch_stale) = (epoch, false);
         self.receipts.retain(|_, receipt| receipt.epoch >= epoch);
-        self.history_receipts.drop_settled_receipts(epoch);
+        self.history_receipts
+            .drop_settled_receipts(epoch, compute_settled_limit(region_count));
     }
 
     /// Prepares for a restored world, whose epochs start at 0.

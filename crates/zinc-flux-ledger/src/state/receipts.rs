@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::deliveries::{DeliveryId, StreamId};
 
@@ -23,6 +24,16 @@ pub(crate) const UNNAMED_HISTORY_ID: HistoryId = 0;
 const MAX_HISTORY_COUNT: usize = 32;
 /// No outbox holds a delivery of a settled epoch, but the survivor of a lossy recovery may.
 const MAX_SETTLED_RECEIPT_COUNT: usize = 1024;
+
+/// The regions of a world share this many settled receipts, so that these do not grow with their pairs.
+const WORLD_SETTLED_RECEIPT_COUNT: usize = 1 << 20;
+const MIN_SETTLED_RECEIPT_COUNT: usize = 32;
+
+/// Returns how many settled receipts a region keeps. Records of format 3 state no `region_count`.
+pub(super) fn compute_settled_limit(region_count: Option<u32>) -> usize {
+    (WORLD_SETTLED_RECEIPT_COUNT / region_count.unwrap_or(1).max(1) as usize)
+        .clamp(MIN_SETTLED_RECEIPT_COUNT, MAX_SETTLED_RECEIPT_COUNT)
+}
 
 /// The identity of a delivery among all histories of its sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +53,7 @@ impl DeliveryPosition {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct StreamReceipts {
     /// By ascending history ID, the latest applied sequence number and the greatest applied epoch.
-    receipts: Vec<DeliveryPosition>,
+    receipts: SmallVec<[DeliveryPosition; 1]>,
     /// Whether the first receipt also covers every earlier history.
     is_truncated: bool,
 }
@@ -130,11 +141,11 @@ impl HistoryReceipts {
         };
     }
 
-    /// Drops the oldest epochs until at most [`MAX_SETTLED_RECEIPT_COUNT`] receipts are below `settled_epoch`.
-    pub(super) fn drop_settled_receipts(&mut self, settled_epoch: u64) {
+    /// Drops the oldest epochs until at most `max_count` receipts are below `settled_epoch`.
+    pub(super) fn drop_settled_receipts(&mut self, settled_epoch: u64, max_count: usize) {
         let epochs = self.list_epochs().map(|(_, epoch)| epoch);
         let mut epochs = Vec::from_iter(epochs.filter(|&epoch| epoch < settled_epoch));
-        let Some(index) = epochs.len().checked_sub(MAX_SETTLED_RECEIPT_COUNT + 1) else {
+        let Some(index) = epochs.len().checked_sub(max_count.saturating_add(1)) else {
             return;
         };
         let expired_epoch = *epochs.select_nth_unstable(index).1 + 1;
@@ -191,12 +202,30 @@ mod tests {
             );
         }
         assert!(deliveries.needs_settlement(stream_count as u64));
-        deliveries.settle_epoch(stream_count as u64);
+        deliveries.settle_epoch(stream_count as u64, None);
         assert!((deliveries.list_receipt_streams()).eq((10..stream_count).map(build_stream)));
         for index in 0..stream_count {
             assert!(deliveries.has_applied(build_stream(index), build_position(index)));
         }
         assert!(!deliveries.has_applied(build_stream(0), build_position(10)));
+    }
+
+    #[test]
+    fn regions_of_a_large_world_keep_fewer_settled_receipts() {
+        for (region_count, expected_count) in [(1, 1024), (1024, 1024), (30_000, 34), (1 << 30, 32)]
+        {
+            let mut deliveries = Deliveries::default();
+            for index in 0..2000 {
+                let (sequence, epoch) = (1, index as u64);
+                let position = DeliveryPosition {
+                    history_id: 1,
+                    id: DeliveryId { sequence, epoch },
+                };
+                deliveries.write_receipt(build_stream(index), position, Default::default());
+            }
+            deliveries.settle_epoch(2000, Some(region_count));
+            assert_eq!(deliveries.list_receipt_streams().count(), expected_count);
+        }
     }
 
     /// Each sender has up to 300 leaders. Audits complete only in the second half.
@@ -223,7 +252,7 @@ mod tests {
             }
             assert!(receipts.list_epochs().count() <= STREAM_COUNT * MAX_HISTORY_COUNT);
             if step > 10_000 {
-                receipts.drop_settled_receipts(epoch);
+                receipts.drop_settled_receipts(epoch, MAX_SETTLED_RECEIPT_COUNT);
                 let settled_receipts = receipts.list_epochs().filter(|&(_, other)| other < epoch);
                 assert!(settled_receipts.count() <= MAX_SETTLED_RECEIPT_COUNT);
             }

@@ -24,6 +24,15 @@ const MAX_UNUSED_RANGE_COUNT: usize = 256;
 pub struct RegionSet(RangeInclusiveSet<u32>);
 
 impl RegionSet {
+    /// Returns the number of regions.
+    pub fn count_regions(&self) -> u32 {
+        (self.0.iter()).fold(0, |count, range| {
+            count
+                .saturating_add(range.end() - range.start())
+                .saturating_add(1)
+        })
+    }
+
     /// Returns whether the set has `region`.
     pub fn contains(&self, region: RegionId) -> bool {
         self.0.contains(&region.0)
