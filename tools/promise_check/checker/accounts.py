@@ -89,7 +89,11 @@ class TradeChecker:
             self._report.check_condition("trade_outcomes", offer, "no open offer for", command)
             if offer is not None:
                 has_terms = all(accept[side] == offer[side] for side in ("give", "take")) and (
-                    list(accept["give_entries"]) == [item["key"] for item in offer["give_entries"]]
+                    [(key, entry["value"]) for key, entry in accept["give_entries"].items()]
+                    == [
+                        (item["key"], self._holdings[seller].values.get(item["key"]))
+                        for item in offer["give_entries"]
+                    ]
                 )
                 self._report.check_condition("trade_outcomes", has_terms, "other terms in", command)
                 amount = self._move_assets(seller, buyer, offer["give"], offer["give_entries"])

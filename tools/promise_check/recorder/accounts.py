@@ -186,7 +186,8 @@ class TradingClient(AccountClient):
         )
         accept = {"type": "accept_offer", "account": buyer, "from_account": seller, "offer": offer}
         accept |= terms | {"give_entries": {f"item-{index}": {"value": encode_item(seller, index)}}}
-        other_terms = accept | {self._rng.choice(("give", "take", "give_entries")): {}}
+        other_entries = {"give_entries": {f"item-{index}": {"value": ""}}}
+        other_terms = accept | self._rng.choice(({"give": {}}, {"take": {}}, other_entries))
         cancel = {"type": "cancel_offer", "account": seller, "offer": offer}
         if timeout_s == 1:
             time.sleep(self._rng.uniform(0.8, 1.1))
