@@ -30,6 +30,10 @@ def create_unit(history: History) -> None:
     column[0] = str(int(column[0]) + 1)
 
 
+def lose_idle_state(history: History) -> None:
+    find_event(history, "idle_account")["actual"] = None
+
+
 def exceed_escrow_bound(history: History) -> None:
     for event in history.select_events("export"):
         for link in event["regions"][0]["outbound"]:
@@ -230,6 +234,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "retry_results": [change_retry_result],
     "key_reuse": [accept_reused_key],
     "admission": [execute_refused_command],
+    "idle_accounts": [lose_idle_state],
     "linearizable_reads": [return_stale_read],
     "feed": [rewrite_feed],
     "change_stream": [skip_streamed_command],

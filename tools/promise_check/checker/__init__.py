@@ -15,7 +15,7 @@ CHECK_NAMES = (
     *("exactly_once", "command_order", "command_results", "retry_results", "key_reuse"),
     *("linearizable_reads", "feed", "change_stream", "status_codes", "liveness"),
     *("account_creation", "unique_accounts", "trade_outcomes", "trade_atomicity"),
-    *("backup_contents", "closed_borders", "inheritance", "admission"),
+    *("backup_contents", "closed_borders", "inheritance", "admission", "idle_accounts"),
 )
 PROBE_STATUSES = {
     "public path": 200,
@@ -38,6 +38,8 @@ def check_history(history: History, checks_conservation: bool = True) -> Report:
     check_probes(history, report)
     check_refusals(history, report)
     check_audits(history, report)
+    for event in history.select_events("idle_account"):
+        report.check_condition("idle_accounts", event["actual"] == event["expected"], event)
     if checks_conservation:
         check_conservation(history, report)
     for setup in history.select_events("setup"):

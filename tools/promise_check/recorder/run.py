@@ -12,6 +12,7 @@ from ..history import JsonObject
 from .accounts import CreatingClient, TradingClient
 from .clients import CarryingClient, ContendingClient, PipeliningClient, TouringClient, Workload
 from .faults import FaultInjector
+from .large_state import IdleAccounts
 from .local_cluster import LocalCluster
 from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
 from .overload import FloodingClient
@@ -41,6 +42,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
     workload = create_workload(session)
     session.history.append_event("setup", seed=options.seed, **workload.describe_names())
     feed_reader, auditor = FeedReader(session, workload), Auditor(session, options.output_directory)
+    idle_accounts = IdleAccounts(session, workload, random.Random(options.seed))
     backup_taker = BackupTaker(session, options.output_directory)
     observers = (feed_reader, auditor, backup_taker, ChangeReader(session, workload))
     if session.binary == options.binary:
@@ -93,6 +95,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
         for region in workload.neighbors:
             session.execute_command(region, [{"type": "get", "key": workload.quantity}])
         feed_reader.reread_feeds()
+    idle_accounts.read_accounts()
     send_probes(session, workload)
     FloodingClient(session, workload, rng).flood_with_writes()
     backup_taker.restore_backups()

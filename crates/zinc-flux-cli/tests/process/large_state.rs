@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -35,9 +37,13 @@ fn start_large_world() -> Cluster {
     cluster
 }
 
-/// Exports the world, and checks the balance and the state of every account.
 fn check_accounts(cluster: &Cluster) {
     cluster.workspace.run_command("export export.jsonl");
+    check_export(cluster);
+}
+
+/// Checks the balance and the state of every account in `export.jsonl`.
+fn check_export(cluster: &Cluster) {
     let text = fs::read_to_string(cluster.workspace.get_path("export.jsonl")).unwrap();
     let (mut balances, mut profiles) = (BTreeMap::new(), BTreeMap::new());
     let parse_integer = |value: &Value| value.as_str().unwrap().parse::<u64>().unwrap();
@@ -93,4 +99,37 @@ fn a_salvage_of_one_disk_holds_every_account() {
     cluster.stop_supervisor(Signal::TERM);
     cluster.start_supervisor("--restore world.backup");
     check_accounts(&cluster);
+}
+
+fn list_packs(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
+    let paths = fs::read_dir(cluster.get_data_directory(node)).unwrap();
+    (paths.map(|entry| entry.unwrap().path()))
+        .filter(|path| path.extension().is_some_and(|extension| extension == "pack"))
+        .collect()
+}
+
+#[test]
+fn a_node_recovers_from_damaged_and_from_missing_packs() {
+    let mut cluster = start_large_world();
+    let api = cluster.connect_api();
+    let node = api.find_leader(1);
+    for path in list_packs(&cluster, node) {
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        let size_bytes = file.metadata().unwrap().len();
+        file.write_all_at(b"damage", size_bytes / 2).unwrap();
+    }
+    // The export finds the damage, and starts again under another leader.
+    check_accounts(&cluster);
+
+    cluster.stop_nodes(&[node], Signal::KILL);
+    for path in list_packs(&cluster, node) {
+        fs::remove_file(path).unwrap();
+    }
+    cluster.restart_nodes(&[node]);
+    api.wait_until_ready(node);
+    let other_nodes = Vec::from_iter((0..3).filter(|&other| other != node));
+    cluster.stop_nodes(&other_nodes, Signal::KILL);
+    (cluster.workspace).run_command("salvage --accept-data-loss --output world.backup");
+    (cluster.workspace).run_command("export export.jsonl --backup world.backup");
+    check_export(&cluster);
 }
