@@ -104,7 +104,10 @@ fn a_salvage_of_one_disk_holds_every_account() {
 fn list_packs(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
     let paths = fs::read_dir(cluster.get_data_directory(node)).unwrap();
     (paths.map(|entry| entry.unwrap().path()))
-        .filter(|path| path.extension().is_some_and(|extension| extension == "pack"))
+        .filter(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "pack")
+        })
         .collect()
 }
 

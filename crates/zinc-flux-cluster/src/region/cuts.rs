@@ -10,7 +10,7 @@ use zinc_flux_ledger::{RegionId, RegionState};
 
 /// While a node retains more than this, its followers release new snapshots at once.
 const MAX_RETAINED_BYTES: usize = 64 << 20;
-/// A cut's snapshots are released this long after the node took the first of them.
+/// A cut's snapshots are released this long after the node took the first of them, or last served one.
 const RETENTION_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
@@ -48,6 +48,13 @@ impl CutRetention {
         let queue = &mut self.release_queue;
         if queue.back().is_none_or(|&(_, latest)| latest < epoch) {
             queue.push_back((now + RETENTION_TIMEOUT, epoch));
+        }
+    }
+
+    /// Keeps the snapshots of `epoch` and of later ones for another timeout, because a download continues.
+    pub fn renew_epoch(&mut self, now: Duration, epoch: u64) {
+        for (time, _) in (self.release_queue.iter_mut()).filter(|(_, other)| *other >= epoch) {
+            *time = now + RETENTION_TIMEOUT;
         }
     }
 

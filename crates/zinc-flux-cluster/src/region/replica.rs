@@ -311,6 +311,10 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
+        if let AnyRegionRequest::Public(RegionRequest::ReadCutSnapshotPart { epoch, .. }) = request
+        {
+            (shared.cut_retention).renew_epoch(context.now.monotonic, epoch);
+        }
         if let AnyRegionRequest::Public(RegionRequest::Keyed(key, change)) = &request
             && matches!(**change, RegionRequest::ResumeTicks)
             && self.state.is_new_key(*key)
