@@ -64,3 +64,21 @@ impl CutRetention {
         Some((epoch, self.bytes_by_region.keys().copied().collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_postpones_the_release_of_its_epoch_and_of_no_earlier_one() {
+        let mut retention = CutRetention {
+            release_queue: [(RETENTION_TIMEOUT, 1), (RETENTION_TIMEOUT, 2)].into(),
+            ..CutRetention::default()
+        };
+        retention.renew_epoch(RETENTION_TIMEOUT / 2, 2);
+        let mut pop_epoch = |now| Some(retention.pop_expired_epoch(now)?.0);
+        assert_eq!(pop_epoch(RETENTION_TIMEOUT), Some(1));
+        assert_eq!(pop_epoch(RETENTION_TIMEOUT), None);
+        assert_eq!(pop_epoch(RETENTION_TIMEOUT * 3 / 2), Some(2));
+    }
+}

@@ -1,0 +1,368 @@
+"""Measures a world of many idle accounts: its import, backup, restarts, repairs and memory.
+
+Usage: python3 tools/large_state.py DIRECTORY REGION_COUNT ACCOUNTS_PER_REGION [options]
+
+Three further regions are empty and tick at 60 Hz. Each step prints the latency of their commands,
+and that of commands to up to eight of the large regions. It needs Linux.
+"""
+
+import argparse
+import base64
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+SMALL_REGION_COUNT = 3
+STATE_BYTES = 1024
+TIMEOUT_S = 900
+STEP_NAMES = ("audit", "backup", "write", "move", "kill", "wipe", "replace", "restart")
+
+
+def generate_key() -> str:
+    """Returns a UUIDv7."""
+    return f"{int(time.time() * 1000):012x}70008{os.urandom(8).hex()[:15]}"
+
+
+def measure_wait(is_done: Callable[[], bool]) -> str:
+    """Returns the time until `is_done` holds. A refused connection counts as false."""
+    start_time = time.monotonic()
+    while time.monotonic() < start_time + TIMEOUT_S:
+        try:
+            if is_done():
+                return f"{time.monotonic() - start_time:.1f} s"
+        except (OSError, http.client.HTTPException):
+            pass
+        time.sleep(0.1)
+    raise TimeoutError(f"the condition is false after {TIMEOUT_S} s")
+
+
+def write_import(path: Path, region_count: int, account_count: int) -> None:
+    """Gives each account six balances and its own random state, which no store can deduplicate."""
+    total_count = SMALL_REGION_COUNT + region_count
+    records: list[dict[str, Any]] = [{"world": {"name": "large"}}]
+    records += [{"quantity": {"name": f"q{index}"}} for index in range(6)]
+    for region in range(total_count):
+        tick_hz = 60 if region < SMALL_REGION_COUNT else 1
+        records.append({"region": {"id": region, "cell_count": 4, "tick_hz": tick_hz}})
+        regions = [region, (region + 1) % total_count]
+        records.append({"border": {"regions": regions, "cell_pairs": [[0, 1]]}})
+    with path.open("w") as file:
+        file.writelines(json.dumps(record) + "\n" for record in records)
+        for account in range(account_count):
+            region = SMALL_REGION_COUNT + account % region_count
+            balances = ",".join(
+                f'"q{index}":{1 + account * 7 % 9973 + index}' for index in range(6)
+            )
+            value = os.urandom(STATE_BYTES // 2).hex()
+            file.write(
+                f'{{"account":{{"id":{account},"region":{region},"balances":{{{balances}}}}}}}\n'
+                f'{{"state":{{"account":{account},"key":"profile","value":"{value}"}}}}\n'
+            )
+
+
+class Cluster:
+    """Nodes that `zinc-flux up` has created. A restarted one is a child of this process."""
+
+    def __init__(self, arguments: argparse.Namespace, import_path: Path) -> None:
+        self.arguments, self.directory = arguments, arguments.directory / "cluster"
+        self.children: list[subprocess.Popen[bytes]] = []
+        self.nodes: list[dict[str, Any]] = []
+        options = [f"--nodes={arguments.nodes}", f"--http-port={arguments.http_port}"]
+        options += [f"--import={import_path}", f"--data-dir={self.directory}"]
+        self.supervisor = self._spawn_process([arguments.binary, "up", *options])
+
+    def _spawn_process(self, command: list[str]) -> subprocess.Popen[bytes]:
+        with (self.arguments.directory / "processes.log").open("a") as log:
+            self.children.append(subprocess.Popen(command, stdout=log, stderr=log))
+        return self.children[-1]
+
+    def is_started(self) -> bool:
+        """Loads the cluster file, once the world runs."""
+        if self.supervisor.poll() is not None:
+            raise RuntimeError(
+                f"`up` exited with {self.supervisor.returncode}; see processes.log"
+            )
+        contents = json.loads((self.directory / "cluster.json").read_text())
+        self.nodes, self.token = contents["nodes"], contents["token"]
+        return True
+
+    def connect(self, node: int) -> http.client.HTTPConnection:
+        """Returns a new connection to `node`."""
+        return http.client.HTTPConnection(
+            "127.0.0.1", self.arguments.http_port + node, timeout=10
+        )
+
+    def send_request(
+        self,
+        connection: http.client.HTTPConnection,
+        path: str,
+        body: object = None,
+        key: str = "",
+    ) -> tuple[int, bytes]:
+        """Returns the status and the body of the response."""
+        headers = {"Authorization": f"Bearer {self.token}"} | (
+            {"Idempotency-Key": key} if key else {}
+        )
+        text = None if body is None else json.dumps(body)
+        connection.request("GET" if body is None else "POST", path, text, headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+    def is_ready(self, node: int) -> bool:
+        """Returns whether `node` passes its readiness probe."""
+        return self.send_request(self.connect(node), "/readyz")[0] == 200
+
+    def list_regions(self) -> list[dict[str, Any]]:
+        """Returns the status of each region."""
+        regions: list[dict[str, Any]] = json.loads(
+            self.send_request(self.connect(0), "/v1/status")[1]
+        )["regions"]
+        return regions
+
+    def run_cli(self, *arguments: str) -> str:
+        """Runs a command of `zinc-flux`, and returns its duration."""
+        start_time, path = time.monotonic(), self.directory / "cluster.json"
+        command = [
+            self.arguments.binary,
+            *arguments,
+            f"--cluster={path}",
+            f"--timeout={TIMEOUT_S}s",
+        ]
+        subprocess.run(
+            command, check=True, stdout=subprocess.DEVNULL, timeout=TIMEOUT_S
+        )
+        return f"{time.monotonic() - start_time:.1f} s"
+
+    def kill_node(self, node: int) -> None:
+        """Kills `node`, unless it is stopped."""
+        if process_id := self.nodes[node].pop("pid", None):
+            os.kill(process_id, signal.SIGKILL)
+
+    def start_node(self, node: int) -> None:
+        """Starts `node` again."""
+        self.nodes[node]["pid"] = self._spawn_process(self.nodes[node]["command"]).pid
+
+    def describe_memory(self) -> str:
+        """Returns the current and the peak resident size of each node."""
+        sizes = []
+        for node in (node for node in self.nodes if "pid" in node):
+            lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+            fields = {
+                line.split()[0]: line.split()[1]
+                for line in lines
+                if line.startswith("Vm")
+            }
+            sizes.append(f"{int(fields['VmRSS:']) >> 10}/{int(fields['VmHWM:']) >> 10}")
+        return f"MiB now/peak {' '.join(sizes)}"
+
+    def stop_processes(self) -> None:
+        """Ends every process. The supervisor ends the nodes that it has started."""
+        for child in self.children:
+            child.terminate()
+        for child in self.children:
+            child.wait()
+
+
+class LatencyProbe:
+    """Sends a command to each region every 10 ms, and retries it on the next node."""
+
+    def __init__(self, cluster: Cluster, regions: range) -> None:
+        self._cluster = cluster
+        self._samples: list[float] = []
+        for region in regions:
+            threading.Thread(
+                target=self._send_commands, args=(region,), daemon=True
+            ).start()
+
+    def _send_commands(self, region: int) -> None:
+        cluster, node = self._cluster, 0
+        path, connection = f"/v1/regions/{region}/commands", cluster.connect(node)
+        body = {"operations": [{"type": "put", "key": "door", "value": "AAEC"}]}
+        while True:
+            key, start_time = generate_key(), time.monotonic()
+            while True:
+                try:
+                    if cluster.send_request(connection, path, body, key)[0] == 200:
+                        break
+                except (OSError, http.client.HTTPException):
+                    pass
+                node = (node + 1) % len(cluster.nodes)
+                connection = cluster.connect(node)
+                time.sleep(0.005)
+            self._samples.append((time.monotonic() - start_time) * 1000)
+            time.sleep(0.01)
+
+    def take_summary(self) -> str:
+        """Returns the latencies since the last call."""
+        samples, self._samples = sorted(self._samples), []
+        if not samples:
+            return "no reply"
+        return f"p99 {samples[len(samples) * 99 // 100]:.0f} max {samples[-1]:.0f} ms"
+
+
+class Steps:
+    """The operations that can be measured. Each prints one line per phase."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._arguments = cluster, cluster.arguments
+        end = SMALL_REGION_COUNT + min(self._arguments.region_count, 8)
+        ranges = (range(SMALL_REGION_COUNT), range(SMALL_REGION_COUNT, end))
+        self._probes = [LatencyProbe(cluster, regions) for regions in ranges]
+
+    def print_phase(self, description: str) -> None:
+        """Prints the latencies and the memory since the last phase."""
+        time.sleep(1)
+        small, large = (probe.take_summary() for probe in self._probes)
+        memory = self._cluster.describe_memory()
+        print(f"{description}: small {small}; large {large}; {memory}", flush=True)
+
+    def run_audit(self) -> None:
+        self.print_phase(f"audit in {self._cluster.run_cli('audit')}")
+
+    def run_backup(self) -> None:
+        path = (
+            self._arguments.backup_directory or self._arguments.directory
+        ) / "large.backup"
+        duration = self._cluster.run_cli("backup", str(path))
+        self.print_phase(f"backup of {path.stat().st_size >> 20} MiB in {duration}")
+        path.unlink()
+        self.print_phase("deletion of the backup")
+
+    def run_write(self) -> None:
+        """Replaces the state of random active accounts, so that the logs are compacted."""
+        arguments, count, end_time = (
+            self._arguments,
+            0,
+            time.monotonic() + self._arguments.write_s,
+        )
+        population = range(arguments.region_count * arguments.accounts_per_region)
+        accounts = random.sample(
+            population, min(arguments.active_accounts, len(population))
+        )
+        connection = self._cluster.connect(0)
+        while time.monotonic() < end_time:
+            commands = []
+            for account in random.choices(accounts, k=100):
+                value = base64.b64encode(os.urandom(STATE_BYTES)).decode()
+                put = {
+                    "type": "put",
+                    "account": str(account),
+                    "key": "profile",
+                    "value": value,
+                }
+                region = SMALL_REGION_COUNT + account % arguments.region_count
+                commands.append(
+                    {"region": region, "key": generate_key(), "operations": [put]}
+                )
+            _, body = self._cluster.send_request(
+                connection, "/v1/commands", {"commands": commands}
+            )
+            count += body.count(b'"applied"')
+        self.print_phase(f"{count / arguments.write_s:.0f} puts/s")
+
+    def run_move(self) -> None:
+        """Moves the replicas of a large region. It needs four or more nodes."""
+        replicas = self._cluster.list_regions()[SMALL_REGION_COUNT]["replicas"]
+        nodes = sorted(range(len(self._cluster.nodes)), key=replicas.__contains__)[:3]
+        command = ["region", "move", str(SMALL_REGION_COUNT), *map(str, nodes)]
+        self.print_phase(f"move in {self._cluster.run_cli(*command)}")
+
+    def run_kill(self, wipes_disk: bool = False) -> None:
+        node = self._cluster.list_regions()[SMALL_REGION_COUNT]["leader"]
+        self._cluster.kill_node(node)
+        time.sleep(0.5)
+        if wipes_disk:
+            shutil.rmtree(self._cluster.directory / f"node-{node}")
+        self.print_phase(f"kill of node {node}")
+        self._cluster.start_node(node)
+        duration = measure_wait(lambda: self._cluster.is_ready(node))
+        self.print_phase(
+            f"ready on {'an empty' if wipes_disk else 'its'} disk after {duration}"
+        )
+        time.sleep(12)
+        self.print_phase("return of leaderships")
+
+    def run_wipe(self) -> None:
+        self.run_kill(wipes_disk=True)
+
+    def run_replace(self) -> None:
+        """Loses the last node for good. It needs four or more nodes, and must be the last step."""
+        node = len(self._cluster.nodes) - 1
+        self._cluster.kill_node(node)
+
+        def is_repaired(region: dict[str, Any]) -> bool:
+            replicas = region["replicas"]
+            return (
+                node not in replicas
+                and len(replicas) == 3
+                and region["state"] == "serving"
+            )
+
+        duration = measure_wait(
+            lambda: all(map(is_repaired, self._cluster.list_regions()))
+        )
+        self.print_phase(f"node {node} replaced after {duration}")
+
+    def run_restart(self) -> None:
+        nodes = range(len(self._cluster.nodes))
+        for node in nodes:
+            self._cluster.kill_node(node)
+        time.sleep(1)
+        for node in nodes:
+            self._cluster.start_node(node)
+        duration = measure_wait(lambda: all(map(self._cluster.is_ready, nodes)))
+        self.print_phase(f"all nodes ready after {duration}")
+
+
+def main() -> None:
+    """Creates the world, runs the steps and deletes the data."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory for all files")
+    parser.add_argument("region_count", type=int)
+    parser.add_argument("accounts_per_region", type=int)
+    parser.add_argument("--binary", default="target/release/zinc-flux")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--http-port", type=int, default=14300)
+    parser.add_argument("--active-accounts", type=int, default=150_000)
+    parser.add_argument("--write-s", type=float, default=60)
+    parser.add_argument("--backup-directory", type=Path)
+    default_steps = ["audit", "backup", "write", "kill", "wipe", "restart"]
+    parser.add_argument("--steps", nargs="+", choices=STEP_NAMES, default=default_steps)
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    import_path = arguments.directory / "world.jsonl"
+    account_count = arguments.region_count * arguments.accounts_per_region
+    write_import(import_path, arguments.region_count, account_count)
+    cluster = Cluster(arguments, import_path)
+    try:
+        print(
+            f"import of {account_count} accounts in {measure_wait(cluster.is_started)}",
+            flush=True,
+        )
+        import_path.unlink()
+        steps = Steps(cluster)
+        time.sleep(10)
+        steps.print_phase("start")
+        time.sleep(3)
+        steps.print_phase("idle")
+        for name in arguments.steps:
+            getattr(steps, f"run_{name}")()
+        cluster.run_cli("audit")
+    finally:
+        cluster.stop_processes()
+        import_path.unlink(missing_ok=True)
+        for directory in cluster.directory.glob("node-*"):
+            shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
