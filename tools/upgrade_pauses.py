@@ -3,7 +3,8 @@
     cargo build --release && .ci/next-release --release && pip install ./clients/python
     python3 tools/upgrade_pauses.py target/release/zinc-flux target/release/zinc-flux-next
 
-One client per region sends commands in a closed loop. Any failed command fails the run.
+One thread for every fifth region sends commands in a closed loop.
+More would measure the interpreter. Any failed command fails the run.
 """
 
 import argparse
@@ -85,7 +86,7 @@ def measure_pauses(
         "second_upgrade": lambda: operator.restart_nodes(next_binary),
         "finalization": operator.finalize_upgrade,
     }
-    regions, periods = [region.id for region in client.list_regions()], {}
+    regions, periods = [region.id for region in client.list_regions()[::5]], {}
     with ThreadPoolExecutor(len(regions)) as executor:
         futures = [
             executor.submit(send_commands, client, region, stop_event)

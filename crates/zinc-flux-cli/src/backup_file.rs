@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zinc_flux::audit::{CutReport, audit_cut};
 use zinc_flux::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux::{RegionId, RegionOutline, RegionState, SuccessorConfig, WorldId};
+use zinc_flux::{RegionId, RegionState, SuccessorConfig, WorldId};
 use zinc_flux_api::InheritedAccess;
 use zinc_flux_blob::Snapshot;
+use zinc_flux_ledger::RegionOutline;
 
 use crate::atomic_file::AtomicFile;
 use crate::blob_file::BlobFile;

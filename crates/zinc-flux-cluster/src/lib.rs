@@ -36,10 +36,11 @@ pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
 pub use message::{
-    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, CommandOverload, DegradedLink,
-    DuplicateAccount, MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, Read, ReadResult, RegionRequest, RegionResponse,
-    RegionStatus, Request, RequestError, RequestId, RequestResult, Response, ShardId, ShardStatus,
+    AccountLocation, AccountSummary, CellRange, CellSample, ChangeCursor, ChangeSet,
+    CommandOverload, DegradedLink, DuplicateAccount, MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT,
+    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, Read, ReadResult,
+    RegionRequest, RegionResponse, RegionStatus, Request, RequestError, RequestId, RequestResult,
+    Response, ShardId, ShardStatus,
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;

@@ -5,8 +5,9 @@
 
 use std::f64::consts::TAU;
 
+use zinc_flux::RegionId;
 use zinc_flux::world::{CellLayout, GridLayout, Topology};
-use zinc_flux::{RegionId, mix_bits};
+use zinc_flux_ledger::mix_bits;
 
 const RELIEF_M: f64 = 40.0;
 const SEA_LEVEL_M: f64 = 18.0;

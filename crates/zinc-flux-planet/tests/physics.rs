@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux::{
-    LedgerConfig, LinkExchange, OpenTick, QuantityId, RegionContents, RegionId, RegionLeader,
-    RegionState, TickRate,
-};
+use zinc_flux::{OpenTick, QuantityId, RegionContents, RegionId, RegionState, TickRate};
+use zinc_flux_ledger::{LedgerConfig, LinkExchange, RegionLeader};
 use zinc_flux_planet::{Physics, World};
 
 const HEAT: usize = 0;

@@ -4,10 +4,8 @@
 
 use std::time::{Duration, Instant};
 
-use zinc_flux::{
-    CheckpointMode, LedgerConfig, LinkExchange, OpenTick, RegionContents, RegionDefinition,
-    RegionLeader, RegionState,
-};
+use zinc_flux::{CheckpointMode, OpenTick, RegionContents, RegionDefinition, RegionState};
+use zinc_flux_ledger::{LedgerConfig, LinkExchange, RegionLeader};
 
 use crate::host::{Borders, TickCells};
 use crate::scenes::{Scene, ScenePhysics};

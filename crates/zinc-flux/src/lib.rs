@@ -16,6 +16,7 @@ mod creation;
 mod driver;
 mod environment;
 mod event_queue;
+mod exports;
 mod handle;
 mod http;
 mod job_queues;
@@ -41,6 +42,7 @@ pub use config::{ConfigError, HttpConfig, NodeConfig, PeerConfig, SeedPeer, TlsC
 pub use creation::CreateWorldError;
 pub use driver::{IoMetrics, NodeFailure};
 pub use environment::{Clock, Environment, PacketFilter, SystemClock};
+pub use exports::*;
 pub use handle::NodeHandle;
 pub use http::HttpLimits;
 pub use layout::{
@@ -54,16 +56,6 @@ pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_sche
 pub use successor::SuccessorConfig;
 pub use tick::{Batch, Tick};
 pub use token_hash::hash_bootstrap_token;
-pub use zinc_flux_cluster::control::{
-    ChangeProgress, NewBorder, NewRegion, TopologyChange, WorldPlan,
-};
-pub use zinc_flux_cluster::{
-    self as cluster, CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionRequest,
-    RegionResponse, Request, RequestError, RequestResult, Response, TickError, Tuning,
-};
-pub use zinc_flux_ledger::*;
-pub use zinc_flux_replication::NodeId;
-pub use zinc_flux_storage as storage;
 
 /// Has no effect: the runtime uses no prefault thread.
 #[doc(hidden)]

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use zinc_flux::cluster::control::NO_RECOVERY_NEEDED;
 use zinc_flux_api::{ClusterStatus, GroupStatus, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError};
+use zinc_flux_cluster::control::NO_RECOVERY_NEEDED;
 
 use crate::arguments::{Group, RecoverArguments};
 use crate::failure::Failure;

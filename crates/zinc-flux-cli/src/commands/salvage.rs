@@ -13,12 +13,12 @@ use futures_util::{StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use zinc_flux::cluster::control::MemberState;
-use zinc_flux::cluster::control::salvage::{
-    self, Salvage, SalvageError, SalvageNetwork, SalvageRequest, SalvageResponse, SalvagedWorld,
-};
 use zinc_flux::{NodeId, SeedPeer, SuccessorConfig, generate_world_id};
 use zinc_flux_api::{InheritedAccess, InheritedNode, InheritedToken, NodeState};
 use zinc_flux_client::Client;
+use zinc_flux_cluster::control::salvage::{
+    self, Salvage, SalvageError, SalvageNetwork, SalvageRequest, SalvageResponse, SalvagedWorld,
+};
 
 use self::report::{Outcome, Report};
 use crate::arguments::{Connection, SalvageArguments};

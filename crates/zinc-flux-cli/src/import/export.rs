@@ -10,9 +10,10 @@ use zinc_flux::audit::audit_cut;
 use zinc_flux::limits::ContentLimits;
 use zinc_flux::world::WorldDefinition;
 use zinc_flux::{
-    AccountId, ApplicationState, LinkDefinition, Message, MessageKind, NoticeKind, QuantityId,
-    RegionContents, RegionId, RegionState, SettledCut,
+    AccountId, ApplicationState, LinkDefinition, NoticeKind, QuantityId, RegionContents, RegionId,
+    RegionState,
 };
+use zinc_flux_ledger::{Message, MessageKind, SettledCut};
 
 use super::record::*;
 use crate::backup_file::Backup;

@@ -2,10 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use zinc_flux::limits::{MAX_ASSET_ENTRY_COUNT, MAX_OFFER_COUNT};
-use zinc_flux::{
-    AccountId, AssetSelection, Assets, Message, MessageKind, NoticeKind, OfferId, RegionId,
-    StateEntry,
-};
+use zinc_flux::{AccountId, AssetSelection, Assets, NoticeKind, OfferId, RegionId, StateEntry};
+use zinc_flux_ledger::{Message, MessageKind};
 
 use super::record::{Amounts, EntryRecord, OfferRecord, TransferRecord};
 use super::{WorldBuilder, decode_value};

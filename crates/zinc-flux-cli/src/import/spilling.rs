@@ -4,7 +4,8 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use zinc_flux::{Account, AccountId, AccountImport};
+use zinc_flux::{Account, AccountId};
+use zinc_flux_ledger::AccountImport;
 
 use super::ImportedWorld;
 use crate::blob_file::BlobFile;

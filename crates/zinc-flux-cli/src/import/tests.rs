@@ -344,7 +344,7 @@ fn export_refuses_two_offers_of_one_account_with_one_id() {
         let mut world = read_import(format!("{EXAMPLE}{offer}").as_bytes()).unwrap();
         let messages = world.messages.values_mut().next().unwrap();
         let mut message = messages[0].clone();
-        if let zinc_flux::MessageKind::Offer { offer, .. } = &mut message.kind {
+        if let zinc_flux_ledger::MessageKind::Offer { offer, .. } = &mut message.kind {
             (offer.0, message.to_account) = (second_id, AccountId(3));
         }
         messages.push(message);

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use zinc_flux::world::{
     BorderIndex, CellLayout, GridLayout, RegionSet, WorldDefinition, WorldTopology,
 };
-use zinc_flux::{Message, QuantityId, RegionContents, RegionId, RegionState};
+use zinc_flux::{QuantityId, RegionContents, RegionId, RegionState};
+use zinc_flux_ledger::Message;
 
 use super::spilling::PackedAccountList;
 

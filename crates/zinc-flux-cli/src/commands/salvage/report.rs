@@ -6,9 +6,9 @@ use std::path::Path;
 use anyhow::Result;
 use serde::Serialize;
 use zinc_flux::cluster::GroupId;
-use zinc_flux::cluster::control::salvage::SalvageReport;
-use zinc_flux::salvage::{Adjustment, AdjustmentCause};
 use zinc_flux::{QuantityId, SuccessorConfig};
+use zinc_flux_cluster::control::salvage::SalvageReport;
+use zinc_flux_ledger::salvage::{Adjustment, AdjustmentCause};
 
 use crate::output::{escape_control_characters, print_json, print_line, print_table};
 
