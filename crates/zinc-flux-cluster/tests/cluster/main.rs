@@ -19,6 +19,7 @@ mod health;
 mod healthy_hosts;
 mod history;
 mod idle_accounts;
+mod idle_groups;
 mod known_limits;
 mod large_regions;
 mod operator;

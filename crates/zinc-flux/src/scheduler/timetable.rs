@@ -5,9 +5,10 @@
 //! share a wake-up and a sync with faster ones, and are spread over the frames of their period.
 //! While some regions' ticks are short, long ones leave a thread to them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_ledger::{RegionId, TickRate};
 
 use super::TickContext;
@@ -20,15 +21,22 @@ const INVERSE_GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 /// A tick is long if the region's previous one took this long, or if it is the first.
 const MIN_LONG_TICK_DURATION: Duration = Duration::from_millis(16);
 
+/// It exceeds the shifts by which frames can be postponed before the clock has advanced as much.
+const INITIAL_OFFSET_US: i64 = 60_000_000;
+
+/// Its own times are those of the clock plus `offset_us`, so that a shift visits no region.
 pub(super) struct Timetable {
-    /// The monotonic time of frame 0 in seconds, possibly negative.
+    offset_us: i64,
+    /// The time of frame 0 in seconds.
     origin_s: f64,
     clock_rate: f64,
-    regions: BTreeMap<RegionId, RegionTiming>,
+    regions: FxHashMap<RegionId, RegionTiming>,
+    /// The number of regions with each tick period.
+    period_counts: FxHashMap<Duration, usize>,
     /// The regions that are not ticking now, by due time.
     queue: BTreeSet<(Duration, RegionId)>,
     /// The regions whose next tick is expected to be short.
-    short_regions: BTreeSet<RegionId>,
+    short_regions: FxHashSet<RegionId>,
     /// The regions whose long tick is running.
     running_long_regions: Vec<RegionId>,
     max_long_tick_count: usize,
@@ -46,11 +54,13 @@ struct RegionTiming {
 impl Timetable {
     pub fn new(origin_s: f64, clock_rate: f64, thread_count: usize) -> Self {
         Self {
-            origin_s,
+            offset_us: INITIAL_OFFSET_US,
+            origin_s: origin_s + INITIAL_OFFSET_US as f64 / 1e6,
             clock_rate,
-            regions: BTreeMap::new(),
+            regions: FxHashMap::default(),
+            period_counts: FxHashMap::default(),
             queue: BTreeSet::new(),
-            short_regions: BTreeSet::new(),
+            short_regions: FxHashSet::default(),
             running_long_regions: Vec::new(),
             max_long_tick_count: thread_count.max(2) - 1,
         }
@@ -58,16 +68,13 @@ impl Timetable {
 
     /// Schedules `region` at `tick_rate`. A new region first ticks in the next frame.
     pub fn set_tick_rate(&mut self, now: Duration, region: RegionId, tick_rate: TickRate) {
-        let previous = self.regions.remove(&region);
+        let (now, previous) = (shift_time(now, self.offset_us), self.remove_timing(region));
         let is_ticking = previous
             .as_ref()
             .is_some_and(|timing| !self.queue.remove(&(timing.due_time, region)));
         let period_s = (tick_rate.get_hz() * self.clock_rate).recip();
-        let same_rate_count = self
-            .regions
-            .values()
-            .filter(|timing| timing.tick_rate == tick_rate)
-            .count();
+        let count = (self.period_counts.entry(tick_rate.get_period())).or_default();
+        let same_rate_count = std::mem::replace(count, *count + 1);
         let phase = ((same_rate_count / REGIONS_PER_PHASE) as f64 * INVERSE_GOLDEN_RATIO).fract();
         let origin_s = self.origin_s + (phase * period_s * FRAME_HZ).floor() / FRAME_HZ;
         let mut due_time = compute_next_grid_time(now, origin_s, period_s);
@@ -92,27 +99,27 @@ impl Timetable {
     /// Postpones the grid by `shift_s`, which may be negative.
     pub fn shift_frames(&mut self, shift_s: f64) {
         // Due times are whole microseconds, and must not drift off the grid.
-        let shift_s = (shift_s * 1e6).round() / 1e6;
-        self.origin_s += shift_s;
-        for (&region, timing) in &mut self.regions {
-            let is_queued = self.queue.remove(&(timing.due_time, region));
-            timing.origin_s += shift_s;
-            let due_time_us = (timing.due_time.as_secs_f64() + shift_s) * 1e6;
-            timing.due_time = Duration::from_micros(due_time_us.round() as u64);
-            self.queue
-                .extend(is_queued.then_some((timing.due_time, region)));
-        }
+        self.offset_us -= (shift_s * 1e6).round() as i64;
+    }
+
+    fn remove_timing(&mut self, region: RegionId) -> Option<RegionTiming> {
+        let timing = self.regions.remove(&region)?;
+        let period = timing.tick_rate.get_period();
+        let count = (self.period_counts.remove(&period)).expect("each region is counted");
+        self.period_counts
+            .extend((count > 1).then_some((period, count - 1)));
+        Some(timing)
     }
 
     pub fn remove_region(&mut self, region: RegionId) {
         self.short_regions.remove(&region);
-        if let Some(timing) = self.regions.remove(&region) {
+        if let Some(timing) = self.remove_timing(region) {
             self.queue.remove(&(timing.due_time, region));
         }
     }
 
     pub fn get_next_due_time(&self) -> Option<Duration> {
-        self.find_next_tick().map(|(due_time, _)| due_time)
+        (self.find_next_tick()).map(|(due_time, _)| shift_time(due_time, -self.offset_us))
     }
 
     /// Returns the earliest tick that may begin.
@@ -140,7 +147,8 @@ impl Timetable {
     }
 
     /// Takes the earliest due tick. Its region is not due again before `finish_tick`.
-    pub fn take_due_tick(&mut self, now: Duration) -> Option<TickContext> {
+    pub fn take_due_tick(&mut self, start_time: Duration) -> Option<TickContext> {
+        let now = shift_time(start_time, self.offset_us);
         let (due_time, region) = self.find_next_tick().filter(|&(time, _)| time <= now)?;
         self.queue.remove(&(due_time, region));
         if self.is_long(region) {
@@ -153,8 +161,8 @@ impl Timetable {
         timing.due_time = compute_next_grid_time(scheduled_time, timing.origin_s, timing.period_s);
         Some(TickContext {
             region,
-            scheduled_time,
-            start_time: now,
+            scheduled_time: shift_time(scheduled_time, -self.offset_us),
+            start_time,
             period: timing.tick_rate.get_period(),
             skipped_tick_count: std::mem::take(&mut timing.skipped_tick_count)
                 + late_tick_count as u64,
@@ -163,7 +171,8 @@ impl Timetable {
 
     /// Queues the next tick. A tick that could not begin is tried again in the next frame.
     pub fn finish_tick(&mut self, context: &TickContext, has_begun: bool) {
-        let retry_time = self.compute_next_frame_time(context.start_time);
+        let retry_time =
+            self.compute_next_frame_time(shift_time(context.start_time, self.offset_us));
         let Some(timing) = self.regions.get_mut(&context.region) else {
             return;
         };
@@ -177,6 +186,14 @@ impl Timetable {
 
     fn compute_next_frame_time(&self, now: Duration) -> Duration {
         compute_next_grid_time(now, self.origin_s, FRAME_HZ.recip())
+    }
+}
+
+fn shift_time(time: Duration, offset_us: i64) -> Duration {
+    let offset = Duration::from_micros(offset_us.unsigned_abs());
+    match offset_us >= 0 {
+        true => time.saturating_add(offset),
+        false => time.saturating_sub(offset),
     }
 }
 
