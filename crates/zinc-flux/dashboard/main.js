@@ -10,7 +10,10 @@ import { WorldMap } from "./map.js";
 import { renderBusiestRegions, renderLegend, renderNodes } from "./panels.js";
 import { renderRegionDetails, sampleRegion } from "./region.js";
 
-const POLL_INTERVAL_MS = 1000;
+const MIN_POLL_INTERVAL_MS = 1000;
+const MAX_STATUS_POLL_INTERVAL_MS = 10_000;
+/** The status of 60,000 regions has 27 MB, so a large world is polled less often. */
+const POLL_INTERVAL_MS_PER_REGION = 0.2;
 const TOKEN_STORAGE_KEY = "zinc-flux-token";
 const AUDIT_ACTION = "run an audit";
 
@@ -187,10 +190,15 @@ async function runAction(description, action) {
   getElement("error").textContent = [...errors.values()].join(" ");
 }
 
-/** @type {typeof runAction} */
-async function repeatAction(description, action) {
+/**
+ * Runs `action` repeatedly, with a pause of `getIntervalMs()` or `MIN_POLL_INTERVAL_MS`, whichever is longer.
+ * @param {string} description
+ * @param {(client: ApiClient) => Promise<void>} action
+ */
+async function repeatAction(description, action, getIntervalMs = () => 0) {
   if (!document.hidden) await runAction(description, action);
-  setTimeout(() => repeatAction(description, action), POLL_INTERVAL_MS);
+  const intervalMs = Math.max(MIN_POLL_INTERVAL_MS, getIntervalMs());
+  setTimeout(() => repeatAction(description, action, getIntervalMs), intervalMs);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -225,7 +233,9 @@ window.addEventListener("hashchange", loadToken);
 bindGestures(canvas, map.viewport, selectRegion);
 
 loadToken();
-repeatAction("load the status", refreshStatus);
+repeatAction("load the status", refreshStatus, () =>
+  Math.min(map.regions.length * POLL_INTERVAL_MS_PER_REGION, MAX_STATUS_POLL_INTERVAL_MS),
+);
 repeatAction("load the audits", refreshAudits);
 repeatAction("load the map", refreshMap);
 repeatAction("load the region", refreshRegion);

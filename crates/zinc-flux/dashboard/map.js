@@ -15,6 +15,8 @@ import { Viewport } from "./viewport.js";
 const MAX_SAMPLE_COUNT = 80000;
 const MAX_RESOLUTION = 128;
 const MAX_TILES_PER_REQUEST = 1024;
+/** Further visible regions follow in the next refreshes, because each tile costs its leader a read. */
+const MAX_TILES_PER_REFRESH = 8192;
 const MIN_LABELED_REGION_PIXELS = 58;
 
 export class WorldMap {
@@ -34,6 +36,8 @@ export class WorldMap {
   regionsById = new Map();
   #canvas;
   #isDrawScheduled = false;
+  /** The index among the visible regions at which the next refresh starts. */
+  #nextTileIndex = 0;
 
   /** @param {HTMLCanvasElement} canvas */
   constructor(canvas) {
@@ -69,7 +73,10 @@ export class WorldMap {
     if (!layer) return;
     const positions = this.viewport.listVisiblePositions();
     const resolution = selectResolution(positions.length);
-    const regions = positions.map(({ id }) => id).filter((id) => this.#hasLeader(id));
+    const visibleRegions = positions.map(({ id }) => id).filter((id) => this.#hasLeader(id));
+    const firstIndex = this.#nextTileIndex < visibleRegions.length ? this.#nextTileIndex : 0;
+    this.#nextTileIndex = firstIndex + MAX_TILES_PER_REFRESH;
+    const regions = visibleRegions.slice(firstIndex, this.#nextTileIndex);
     for (let start = 0; start < regions.length; start += MAX_TILES_PER_REQUEST) {
       const page = regions.slice(start, start + MAX_TILES_PER_REQUEST);
       const tiles = await client.sampleMap(page, layer.quantities, resolution);
