@@ -17,6 +17,7 @@ pub mod flows;
 mod frame_loop;
 mod generator;
 pub mod history;
+mod key_map;
 mod link_table;
 mod offline_accounts;
 mod plan;

@@ -12,6 +12,7 @@ use zinc_flux_ledger::CommandKey;
 use super::accounts::Accounts;
 use super::{Correctness, Generation, Listener};
 use crate::history::{CommandObservation, ReplyObservation, ReplyOutcome};
+use crate::key_map::KeyMap;
 
 struct CommandRecord {
     command: CommandObservation,
@@ -23,7 +24,7 @@ struct CommandRecord {
 
 #[derive(Default)]
 pub(super) struct CommandChecker {
-    records: FxHashMap<CommandKey, CommandRecord>,
+    records: KeyMap<CommandRecord>,
     /// The completed commands that have all their replies, oldest first. Further replies are rare,
     /// so each command is looked up in `extra_replies`, which stays in the cache.
     answered_commands: VecDeque<(Generation, CommandKey, ReplyOutcome)>,

@@ -21,6 +21,7 @@ use crate::file::{CommandMix, PlayerSettings, QuietGroup};
 use crate::history::{
     CommandObservation, Observation, PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds,
 };
+use crate::key_map::KeyMap;
 use crate::offline_accounts::{STATE_KEY, generate_state_value};
 use crate::plan::Plan;
 use crate::random::{Stream, create_rng, get_log_uniform_amount};
@@ -99,7 +100,7 @@ pub struct Players {
     /// The current arrivals per second, and the time at which they change.
     rate: (f64, Duration),
     retry_timeout: Duration,
-    pending_commands: FxHashMap<CommandKey, PendingCommand>,
+    pending_commands: KeyMap<PendingCommand>,
     retries: VecDeque<(Duration, CommandKey)>,
     duplicate: Option<(Duration, PlayerCommand)>,
     /// The region, account and action of the acceptances that take the next arrivals.
@@ -168,7 +169,7 @@ impl Players {
             rng,
             players,
             next_arrival: None,
-            pending_commands: FxHashMap::default(),
+            pending_commands: KeyMap::default(),
             keys: FxHashMap::default(),
             retries: VecDeque::new(),
             acceptances: VecDeque::new(),
