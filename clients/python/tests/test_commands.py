@@ -19,7 +19,7 @@ import httpx
 import pytest
 
 import zinc_flux as zf
-from zinc_flux._connection import _compute_flush_delay_s
+from zinc_flux._connection import MAX_SILENCE_S, _compute_flush_delay_s
 from zinc_flux._encoding import convert_to_json
 from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 
@@ -193,6 +193,21 @@ def test_a_command_without_an_answer_is_repeated_on_another_node() -> None:
     ):
         client.execute_command(0, OPERATIONS)
     assert keys == [str(error.value.key)] * 2
+
+
+def test_a_lookup_may_take_longer_than_a_silent_node(monkeypatch: pytest.MonkeyPatch) -> None:
+    connect_tcp = anyio.connect_tcp
+
+    async def connect_after_slow_lookup(remote_port: int, **_: object) -> object:
+        await asyncio.sleep(MAX_SILENCE_S + 0.5)
+        return await connect_tcp("127.0.0.1", remote_port)
+
+    monkeypatch.setattr(anyio, "connect_tcp", connect_after_slow_lookup)
+    with (
+        start_mock_node(lambda _: 200) as url,
+        zf.Client(url.replace("127.0.0.1", "localhost"), "token") as client,
+    ):
+        assert client.execute_command(0, OPERATIONS).tick == 1
 
 
 def test_closing_fails_unanswered_commands() -> None:

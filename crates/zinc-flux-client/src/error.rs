@@ -2,6 +2,8 @@
 
 use zinc_flux_api::{CommandKey, Problem};
 
+pub(crate) type BoxedError = Box<dyn std::error::Error + Send + Sync>;
+
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the variants document their fields")]

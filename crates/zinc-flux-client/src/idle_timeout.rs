@@ -14,7 +14,7 @@ use reqwest::{RequestBuilder, Response};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::transport::BoxedError;
+use crate::error::BoxedError;
 
 const UPLOAD_CHUNK_BYTES: usize = 64 << 10;
 

@@ -18,6 +18,7 @@ mod pipeline;
 mod pool;
 mod reads;
 mod region;
+mod resolver;
 mod routes;
 mod serial_map;
 mod status;

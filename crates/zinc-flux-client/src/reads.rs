@@ -10,8 +10,9 @@ use zinc_flux_api::{
     ChangeQuery, ChangeSet, FeedPage, FeedQuery, RegionCut, World,
 };
 
+use crate::error::BoxedError;
 use crate::routes::NodeUrl;
-use crate::transport::{ApiRequest, Backoff, BoxedError, LONG_ATTEMPT_TIMEOUT, decode_json};
+use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT, decode_json};
 use crate::{Client, ClientError};
 
 /// A healthy stream carries a change set at least every second. While its node is silent, the

@@ -3,6 +3,7 @@
 //! Invariant: every request is idempotent or has an idempotency key, so any may be sent again.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use zinc_flux_api::{CommandKey, LEADER_HEADER, WORLD_HEADER};
 
+use crate::error::BoxedError;
 use crate::idle_timeout::{read_with_idle_timeout, send_with_idle_timeout};
+use crate::resolver::Resolver;
 use crate::routes::{NodeUrl, Routes, WorldPin};
 
 use crate::{ClientConfig, ClientError};
@@ -33,8 +36,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_MONITORED_BODY_BYTES: usize = 16 << 10;
 pub(crate) const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(500);
-
-pub(crate) type BoxedError = Box<dyn Error + Send + Sync>;
 
 pub(crate) struct ApiRequest {
     method: Method,
@@ -150,6 +151,7 @@ pub(crate) struct Transport {
     pub routes: Mutex<Routes>,
     pub world_pin: WorldPin,
     http_client: reqwest::Client,
+    resolver: Arc<Resolver>,
 }
 
 impl Transport {
@@ -158,7 +160,9 @@ impl Transport {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token))
             .map_err(|_| ClientError::Invalid("token contains a control character".into()))?;
         authorization.set_sensitive(true);
+        let resolver = Arc::<Resolver>::default();
         let builder = reqwest::Client::builder()
+            .dns_resolver(resolver.clone())
             .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
             // Another crate of the program may enable features that add public authorities.
             .use_rustls_tls()
@@ -176,6 +180,7 @@ impl Transport {
             config,
             routes,
             http_client,
+            resolver,
         })
     }
 
@@ -287,6 +292,7 @@ impl Transport {
     }
 
     pub async fn probe_node(&self, url: &str, timeout: Duration) -> reqwest::Result<Response> {
+        self.resolver.wait_for_first_lookup(url).await;
         let request = self.http_client.head(format!("{url}/healthz"));
         request.timeout(timeout).send().await
     }
@@ -307,6 +313,7 @@ impl Transport {
         url: &str,
         request: &ApiRequest,
     ) -> Result<Response, BoxedError> {
+        self.resolver.wait_for_first_lookup(url).await;
         let mut builder = self
             .http_client
             .request(request.method.clone(), format!("{url}{}", request.path));

@@ -8,6 +8,7 @@ Indexes restart on each connection, so its tasks can reach only its own table of
 
 import asyncio
 import bisect
+import ipaddress
 import itertools
 import operator
 import ssl
@@ -32,6 +33,9 @@ from .models import BatchResponse, BatchSuccess, CommandResult, Problem
 # A connection with unanswered commands is pinged after this much silence, and later closed.
 MIN_SILENCE_S = 0.1
 MAX_SILENCE_S = 2
+# A connection to a host name may take this long, which exceeds the system's default timeouts of two
+# silent name servers. Meanwhile its commands also go to other nodes.
+_NAMED_CONNECT_TIMEOUT_S = 12
 # Shorter than the server's idle timeout, so that the client closes idle connections first.
 _IDLE_TIMEOUT_S = 20
 _READ_BUFFER_BYTES = 256 << 10
@@ -108,6 +112,7 @@ class _CommandTable:
         self._next_index = 0
         self.get_count = 0
         self.is_streaming = False
+        self.may_be_resolving = False
 
     def is_empty(self) -> bool:
         return not (self._unanswered or self._runs or self._unsent or self._has_ping)
@@ -245,7 +250,7 @@ class Connection:
         if self._table.is_empty():
             if silence_s >= _IDLE_TIMEOUT_S:
                 self._close(ConnectionError("the connection is idle"))
-        elif silence_s >= MAX_SILENCE_S and self.is_suspected:
+        elif silence_s >= MAX_SILENCE_S and self.is_suspected and not self._table.may_be_resolving:
             self._close(TimeoutError(f"silent for {MAX_SILENCE_S} s"))
         elif silence_s >= MIN_SILENCE_S and not self.is_suspected:
             self.is_suspected, self._activity_time = True, now
@@ -264,11 +269,18 @@ class Connection:
         self.is_suspected, self._activity_time = False, time.monotonic()
 
     async def _run_connection(self, table: _CommandTable) -> None:
+        async def record_progress(event: str, _information: object) -> None:
+            table.may_be_resolving = has_host_name and event == "connection.connect_tcp.started"
+
+        has_host_name = _has_host_name(self.url)
+        timeout = httpx.Timeout(self._http_client.timeout.read, connect=_NAMED_CONNECT_TIMEOUT_S)
         try:
             kind = "reads" if self._listener.has_reads else "commands"
             url = f"{self.url}/v1/{kind}/stream"
             headers = {"Connection": "upgrade", "Upgrade": f"zinc-flux-binary-{kind}"}
-            async with self._http_client.stream("GET", url, headers=headers) as response:
+            async with self._http_client.stream(
+                "GET", url, headers=headers, timeout=timeout, extensions={"trace": record_progress}
+            ) as response:
                 await _check_upgrade_response(response)
                 if table is not self._table:
                     return
@@ -369,6 +381,14 @@ class Connection:
         except ATTEMPT_ERRORS as cause:
             error = cause
         self._finish_attempts(table, lines, error)
+
+
+def _has_host_name(url: str) -> bool:
+    try:
+        ipaddress.ip_address(httpx.URL(url).host)
+    except ValueError:
+        return True
+    return False
 
 
 async def _check_upgrade_response(response: httpx.Response) -> None:
