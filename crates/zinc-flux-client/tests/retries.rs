@@ -82,6 +82,9 @@ async fn serve_request(
         };
         let results = statuses.into_iter().map(build_result);
         (200, json!({"results": Vec::from_iter(results)}).to_string())
+    } else if let Some(rest) = head.strip_prefix("GET /v1/regions/0/state?key=name&account=") {
+        let account: u64 = rest.split(' ').next().unwrap().parse().unwrap();
+        (200, json!({"version": account, "value": ""}).to_string())
     } else {
         (upgrade_status, String::new())
     };
@@ -115,6 +118,30 @@ async fn start_mock_node(
 async fn commands_use_batches_if_a_proxy_forbids_the_upgrade() {
     let client = Client::new(start_mock_node(403, |_| Some(200)).await).unwrap();
     assert_eq!(client.execute_operations(0, vec![]).await.unwrap().tick, 1);
+}
+
+#[tokio::test]
+async fn reads_use_plain_requests_if_a_proxy_forbids_the_upgrade() {
+    let client = Client::new(start_mock_node(403, |_| None).await).unwrap();
+    let entry = client.read_account_state(0, 7, "name").await;
+    assert_eq!(entry.unwrap().version, 7);
+    let entries = client.read_states((0..100).map(|account| (0, Some(account), "name")));
+    let versions = entries
+        .await
+        .into_iter()
+        .map(|entry| entry.unwrap().version);
+    assert!(versions.eq(0..100));
+}
+
+#[tokio::test]
+async fn a_read_without_an_answer_has_no_unknown_outcome() {
+    let mut config = start_mock_node(503, |_| None).await;
+    config.retry_timeout = Duration::from_millis(50);
+    let error = Client::new(config).unwrap().get_account(0, 7).await;
+    assert!(
+        matches!(error, Err(ClientError::Transport { .. })),
+        "{error:?}"
+    );
 }
 
 #[tokio::test]

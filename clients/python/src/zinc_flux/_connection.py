@@ -270,6 +270,8 @@ class Connection:
 
     async def _run_connection(self, table: _CommandTable) -> None:
         async def record_progress(event: str, _information: object) -> None:
+            if table.may_be_resolving:
+                self._activity_time = time.monotonic()
             table.may_be_resolving = has_host_name and event == "connection.connect_tcp.started"
 
         has_host_name = _has_host_name(self.url)
