@@ -87,6 +87,12 @@ pub enum FaultPath {
     TransferReturned,
     /// The final balances of the traders were compared with their acknowledged commands.
     TradesVerified,
+    /// An idle account lost its decoded form.
+    AccountEvicted,
+    /// A request waited for the state of an account on disk.
+    AccountLoaded,
+    /// An entry of an account that had been idle was compared with its acknowledged writes.
+    ProfileVerified,
     /// A quantity was added to the running world.
     QuantityAdded,
     /// The operator released a blocked group.

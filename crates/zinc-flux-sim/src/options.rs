@@ -26,6 +26,8 @@ pub struct SimulationOptions {
     pub publishes_halo: bool,
     /// Whether two of three nodes treat every region as large, and apply its records in background jobs.
     pub uses_state_jobs: bool,
+    /// The memory of a region's accounts from which they are packed.
+    pub min_packed_account_bytes: usize,
     /// The probability that a host drops a tick after writing to it.
     pub tick_rollback_probability: f64,
     /// The probability that a player sends a request to a random node instead of the leader.
@@ -47,6 +49,7 @@ impl Default for SimulationOptions {
             max_tick_duration: Duration::ZERO,
             publishes_halo: false,
             uses_state_jobs: false,
+            min_packed_account_bytes: 1 << 20,
             tick_rollback_probability: 0.0,
             forwarding_probability: 0.0,
             export_period: 4,

@@ -22,7 +22,7 @@ fn generate_scenario(seed: u64) -> Scenario {
         // Without commands and parcels, only ticks change a field's total.
         workload.players = None;
         (scenario.actions).retain(|(_, action)| !matches!(action, Action::ContestAccounts));
-        scenario.has_traders = false;
+        (scenario.has_traders, scenario.has_profiles) = (false, false);
     }
     scenario
 }

@@ -21,8 +21,8 @@ const COPY_DURATION: Duration = Duration::from_millis(240);
 /// The stall allowance grows in this many steps per `COPY_DURATION`. Peers tolerate less than one anyway.
 const COPY_STEP_COUNT: usize = 3;
 
-/// Copying an account takes about as long as copying this many cell values.
-const VALUE_COUNT_PER_ACCOUNT: usize = 8;
+/// Sharing the pages of this many decoded accounts takes about as long as copying a cell value.
+const ACCOUNT_COUNT_PER_VALUE: usize = 8;
 
 /// Returns the cost of copying or encoding `state`, in cell values.
 pub(super) fn count_values(state: &RegionState) -> usize {
@@ -31,12 +31,12 @@ pub(super) fn count_values(state: &RegionState) -> usize {
 
 /// Returns the accounts' part of [`count_values`].
 pub(super) fn count_account_values(state: &RegionState) -> usize {
-    state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT + state.count_departed_accounts()
+    state.get_accounts().count_slots() / ACCOUNT_COUNT_PER_VALUE + state.count_departed_accounts()
 }
 
-/// Returns whether copying or encoding `state` delays the node's other work noticeably.
+/// Returns whether a snapshot of `state` is costly, or may differ from that of another replica.
 pub(super) fn is_large_region(state: &RegionState) -> bool {
-    count_values(state) > MAX_VALUE_COUNT
+    count_values(state) > MAX_VALUE_COUNT || state.get_accounts().is_packable()
 }
 
 /// Returns the time allowed for copying or encoding `value_count` cell values.
@@ -61,12 +61,13 @@ impl LargeRegions {
     ) {
         let group_allowance = compute_allowance(state.map_or(0, count_values));
         (context.replication).set_group_allowance(get_group_id(region), group_allowance);
-        (context.replication).set_stall_allowance(self.update_region(region, state));
+        let account_value_count = state.map_or(0, count_account_values);
+        (context.replication).set_stall_allowance(self.update_region(region, account_value_count));
     }
 
     /// Returns the node's stall allowance. Only accounts count, because jobs do the work on cells.
-    fn update_region(&mut self, region: RegionId, state: Option<&RegionState>) -> Duration {
-        match compute_allowance(state.map_or(0, count_account_values)) {
+    fn update_region(&mut self, region: RegionId, account_value_count: usize) -> Duration {
+        match compute_allowance(account_value_count) {
             Duration::ZERO => self.durations.remove(&region),
             duration => self.durations.insert(region, duration),
         };
@@ -120,31 +121,30 @@ mod tests {
 
     #[test]
     fn stall_allowance_follows_the_current_region_with_most_accounts() {
-        let create_state = |account_count: u64| {
-            let accounts = (0..account_count).map(|id| (AccountId(id), Default::default()));
-            let contents = RegionContents {
-                columns: vec![vec![1; MAX_VALUE_COUNT]],
-                accounts: accounts.collect(),
-                ..Default::default()
-            };
-            RegionState::new(&create_region(MAX_VALUE_COUNT).get_definition(), contents).unwrap()
-        };
         let mut regions = LargeRegions::default();
-        let updates = [
-            (0, Some(0)),
-            (1, Some(2)),
-            (2, Some(1)),
-            (1, None),
-            (2, Some(0)),
-        ];
+        let updates = [(0, 0), (1, 2), (2, 1), (1, 0), (2, 0)];
         let allowances = updates.map(|(region, factor)| {
-            let unit_count = (MAX_VALUE_COUNT / VALUE_COUNT_PER_ACCOUNT) as u64;
-            let state = factor.map(|factor| create_state(factor * unit_count));
-            regions.update_region(RegionId(region), state.as_ref())
+            regions.update_region(RegionId(region), factor * MAX_VALUE_COUNT)
         });
         assert_eq!(
             allowances,
             [0, 2, 2, 1, 0].map(|factor| COPY_DURATION * factor)
+        );
+    }
+
+    #[test]
+    fn neither_cells_nor_a_town_of_accounts_lengthen_the_stall_allowance() {
+        let accounts = (0..1 << 17).map(|id| (AccountId(id), Default::default()));
+        let contents = RegionContents {
+            columns: vec![vec![1; MAX_VALUE_COUNT]],
+            accounts: accounts.collect(),
+            ..Default::default()
+        };
+        let definition = create_region(MAX_VALUE_COUNT).get_definition();
+        let state = RegionState::new(&definition, contents).unwrap();
+        assert_eq!(
+            compute_allowance(count_account_values(&state)),
+            Duration::ZERO
         );
     }
 

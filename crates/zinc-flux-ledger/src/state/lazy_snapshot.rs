@@ -37,9 +37,13 @@ impl LazySnapshot {
     }
 }
 
+/// Replicas pack equal accounts into different blobs, so snapshots compare by their states.
 impl PartialEq for LazySnapshot {
     fn eq(&self, other: &Self) -> bool {
+        let decode_state =
+            |snapshot: &Self| crate::RegionState::decode_with_blobs(snapshot.encode_with_blobs()?);
         self.encode_with_blobs() == other.encode_with_blobs()
+            || decode_state(self).is_ok_and(|state| decode_state(other) == Ok(state))
     }
 }
 

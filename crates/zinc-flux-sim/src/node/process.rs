@@ -84,6 +84,7 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             true => 0,
             false => usize::MAX,
         },
+        min_packed_account_bytes: environment.options.min_packed_account_bytes,
         min_apply_job_bytes: [1, 1 << 10, 128 << 10][(index % 3) as usize],
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
@@ -398,6 +399,8 @@ impl Process {
         for (path, count) in [
             (FaultPath::RejoinLagged, counters.lagging_rejoin_count),
             (FaultPath::BlobDownloaded, counters.received_blob_bytes),
+            (FaultPath::AccountEvicted, metrics.evicted_account_count),
+            (FaultPath::AccountLoaded, metrics.loaded_account_count),
             (FaultPath::MessageFenced, counters.fenced_message_count),
             (
                 FaultPath::SnapshotInstalled,

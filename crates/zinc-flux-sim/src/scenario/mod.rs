@@ -84,6 +84,8 @@ pub struct Scenario {
     pub actions: Vec<(Duration, Action)>,
     /// Whether accounts transfer, trade, teleport and close beside the workload.
     pub has_traders: bool,
+    /// Whether clients write and read the entries of mostly idle accounts.
+    pub has_profiles: bool,
     /// Whether regions and borders are added and removed beside those of the workload.
     pub changes_topology: bool,
     /// Commands beyond a region's capacity. See [`set_flood`](Self::set_flood).
@@ -122,6 +124,7 @@ impl Scenario {
             creation_actions: Vec::new(),
             actions: Vec::new(),
             has_traders: false,
+            has_profiles: false,
             changes_topology: false,
             flood: None,
             salvage_start: None,
@@ -204,15 +207,18 @@ impl Scenario {
             simulation.spawn_task(tasks::read_cells(simulation.clone(), checker));
         }
         let (client, has_traders) = (simulation.clone(), self.has_traders);
+        let has_profiles = self.has_profiles;
         let (changes_topology, flood) = (self.changes_topology, self.flood);
         let (players, all_replies) = async move {
             let trades = OptionFuture::from(has_traders.then(|| tasks::run_trades(&client)));
             let changes =
                 OptionFuture::from(changes_topology.then(|| tasks::run_topology_changes(&client)));
             let flood = OptionFuture::from(flood.map(|flood| tasks::run_flood(&client, flood)));
+            let profiles = OptionFuture::from(has_profiles.then(|| tasks::run_profiles(&client)));
             futures::join!(
                 tasks::run_players(&client, Duration::MAX),
                 trades,
+                profiles,
                 changes,
                 flood
             )

@@ -50,7 +50,23 @@ impl Scenario {
             scenario.salvage_start = Some(load_duration.mul_f64(rng.f64()));
         }
         scenario.has_upgrade = rng.u8(..8) == 0;
+        if rng.u8(..4) > 0 {
+            enable_eviction(&mut scenario, rng);
+        }
         scenario
+    }
+}
+
+/// Makes nodes pack and evict accounts after a few writes, in pages of 2 to 4 accounts.
+fn enable_eviction(scenario: &mut Scenario, rng: &mut Rng) {
+    scenario.has_profiles = true;
+    scenario.options.min_packed_account_bytes = choose_value(rng, &[1, 512, 4096]);
+    for tuning in &mut scenario.options.tunings {
+        tuning.account_cache_bytes = choose_value(rng, &[0, 0, 8 << 10]);
+    }
+    if let Some(players) = &mut scenario.workload.players {
+        players.offline_account_count = choose_value(rng, &[0, 40]);
+        players.state_bytes = choose_value(rng, &[0, 30]);
     }
 }
 

@@ -126,6 +126,8 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("received_frames", "Frames received", core.received_frame_count),
         ("misrouted_frames", "Frames for regions led elsewhere", core.misrouted_frame_count),
         ("relayed_messages", "Messages forwarded between other nodes", core.relayed_message_count),
+        ("loaded_accounts", "Account states read from the disk for a request or a tick", core.loaded_account_count),
+        ("evicted_accounts", "Idle accounts removed from the decoded tables", core.evicted_account_count),
         ("demotions", "Demotions of a failed voter proposed", replication.demotion_count),
         ("elections", "Elections won", replication.election_count),
         ("installed_snapshots", "Snapshots received", replication.installed_snapshot_count),
@@ -135,6 +137,8 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
     ]);
     register_gauges(registry, &[
         ("replicas", "Regions with a replica on this node", core.replica_count.into()),
+        ("decoded_account_bytes", "Memory of the decoded accounts of large regions", core.decoded_account_bytes),
+        ("packed_account_bytes", "Memory of the packed accounts", core.packed_account_bytes),
         ("led_regions", "Regions that this node leads", core.leader_count.into()),
     ]);
     let delays = ConstHistogram(core.queueing_delays);
