@@ -66,6 +66,11 @@ fn recovered_logs_are_contiguous() {
 }
 
 #[test]
+fn decoded_account_pages_survive_another_snapshot() {
+    check_target(fuzz::fuzz_account_pages);
+}
+
+#[test]
 fn decoded_blobs_are_complete() {
     check_target(fuzz::fuzz_blobs);
 }

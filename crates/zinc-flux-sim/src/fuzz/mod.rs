@@ -10,7 +10,7 @@ mod stream;
 
 use std::time::Duration;
 
-use zinc_flux_blob::Snapshot;
+use zinc_flux_blob::{Blob, Snapshot};
 use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState};
 use zinc_flux_storage::{decode_batch_payload, decode_pack};
 
@@ -90,6 +90,38 @@ pub fn fuzz_snapshot(input: &[u8]) {
             RegionState::decode_snapshot(&snapshot).map(|state| state.encode_snapshot()),
             Ok(snapshot)
         );
+    }
+}
+
+/// Decodes a snapshot with one edited blob of accounts, or with edited data. If it is accepted, its
+/// accounts must be countable, and must survive another snapshot unless a state is malformed.
+pub fn fuzz_account_pages(input: &[u8]) {
+    let ((state, _), input) = select_sample(&LEDGER_SAMPLES.records, input);
+    let mut state = state.clone();
+    state.get_account_pager().set_packing_threshold(1);
+    let mut snapshot = state.encode_with_blobs().expect("the blobs are in memory");
+    let indexes = Vec::from_iter(0..=snapshot.blobs.len());
+    let (&index, edits) = select_sample(&indexes, input);
+    match snapshot.blobs.get_mut(index) {
+        Some(blob) => {
+            let contents = blob.read().expect("the blob is in memory");
+            *blob = Blob::new(apply_edits(&contents, edits).into());
+        }
+        None => snapshot.data = apply_edits(&snapshot.data, edits).into(),
+    }
+    let Ok(state) = RegionState::decode_with_blobs(&snapshot) else {
+        return;
+    };
+    let (accounts, totals) = (
+        state.get_accounts(),
+        state.build_cut_report().account_totals,
+    );
+    if (accounts.values()).all(|account| account.state.load().is_ok())
+        && let Ok(snapshot) = state.encode_with_blobs()
+    {
+        let other = RegionState::decode_with_blobs(&snapshot).expect("its own snapshot is valid");
+        assert_eq!(other.get_accounts(), accounts);
+        assert_eq!(other.build_cut_report().account_totals, totals);
     }
 }
 
