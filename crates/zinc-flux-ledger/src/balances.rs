@@ -8,57 +8,124 @@ use std::ops::Index;
 
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use crate::QuantityId;
 
-const INLINE_COUNT: usize = 4;
+/// The most entries that fit in 72 bytes, with which an account's slot has two cache lines.
+const INLINE_COUNT: usize = 7;
 
 type Entry = (QuantityId, u64);
-type Iter<'a> =
-    std::iter::Map<std::slice::Iter<'a, Entry>, fn(&'a Entry) -> (&'a QuantityId, &'a u64)>;
+type Iter<'a> = std::iter::Zip<std::slice::Iter<'a, QuantityId>, std::slice::Iter<'a, u64>>;
+
+/// Quantities and units are separate, because a pair would take 16 bytes instead of 10.
+#[derive(Clone)]
+enum Storage {
+    Inline {
+        length: u8,
+        quantities: [QuantityId; INLINE_COUNT],
+        units: [u64; INLINE_COUNT],
+    },
+    Heap {
+        quantities: Vec<QuantityId>,
+        units: Vec<u64>,
+    },
+}
+
+const _: () = assert!(size_of::<Storage>() <= 72);
 
 /// An ordered map from quantities to units, with the methods of a `BTreeMap`.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct Balances(SmallVec<[Entry; INLINE_COUNT]>);
+#[derive(Clone)]
+pub struct Balances(Storage);
+
+impl Default for Balances {
+    fn default() -> Self {
+        Self(Storage::Inline {
+            length: 0,
+            quantities: Default::default(),
+            units: Default::default(),
+        })
+    }
+}
+
+impl PartialEq for Balances {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_slices() == other.get_slices()
+    }
+}
+
+impl Eq for Balances {}
 
 impl Balances {
-    /// Returns the index of `quantity`, or the one at which it belongs.
-    #[inline]
-    fn find_index(&self, quantity: QuantityId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&quantity, |entry| entry.0)
+    #[inline(always)]
+    fn get_slices(&self) -> (&[QuantityId], &[u64]) {
+        match &self.0 {
+            Storage::Inline {
+                length,
+                quantities,
+                units,
+            } => (
+                &quantities[..usize::from(*length)],
+                &units[..usize::from(*length)],
+            ),
+            Storage::Heap { quantities, units } => (quantities, units),
+        }
     }
 
-    /// Starts loading the entries into the cache. It has no observable effect.
+    /// Returns the index of `quantity`, or the one at which it belongs.
+    #[inline(always)]
+    fn find_index(&self, quantity: QuantityId) -> Result<usize, usize> {
+        let Storage::Inline {
+            length, quantities, ..
+        } = &self.0
+        else {
+            return self.get_slices().0.binary_search(&quantity);
+        };
+        // This has no branch that depends on the length.
+        let is_less =
+            |index: usize| (index < usize::from(*length)) & (quantities[index] < quantity);
+        let index = (0..INLINE_COUNT)
+            .map(|index| usize::from(is_less(index)))
+            .sum();
+        match index < usize::from(*length) && quantities[index] == quantity {
+            true => Ok(index),
+            false => Err(index),
+        }
+    }
+
+    /// Starts loading the entries that lie outside the account. It has no observable effect.
     #[inline]
     pub(crate) fn prefetch_entries(&self) {
-        zinc_flux_prefetch::prefetch_small_struct(self);
-        if self.0.spilled() {
-            zinc_flux_prefetch::prefetch_slice(&self.0);
+        if let Storage::Heap { quantities, units } = &self.0 {
+            zinc_flux_prefetch::prefetch_slice(quantities);
+            zinc_flux_prefetch::prefetch_slice(units);
         }
     }
 
     /// Returns the number of balances.
+    #[inline]
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.get_slices().0.len()
     }
 
     /// Returns whether there is no balance.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.len() == 0
     }
 
     /// Returns the balance of `quantity`.
     #[inline]
     pub fn get(&self, quantity: &QuantityId) -> Option<&u64> {
-        Some(&self.0[self.find_index(*quantity).ok()?].1)
+        Some(&self.get_slices().1[self.find_index(*quantity).ok()?])
     }
 
     /// Returns the balance of `quantity`, for a change.
     #[inline]
     pub fn get_mut(&mut self, quantity: &QuantityId) -> Option<&mut u64> {
         let index = self.find_index(*quantity).ok()?;
-        Some(&mut self.0[index].1)
+        Some(match &mut self.0 {
+            Storage::Inline { units, .. } => &mut units[index],
+            Storage::Heap { units, .. } => &mut units[index],
+        })
     }
 
     /// Returns whether `quantity` has a balance.
@@ -68,42 +135,89 @@ impl Balances {
 
     /// Sets the balance of `quantity`, and returns the previous one.
     pub fn insert(&mut self, quantity: QuantityId, balance: u64) -> Option<u64> {
-        match self.find_index(quantity) {
-            Ok(index) => Some(std::mem::replace(&mut self.0[index].1, balance)),
-            Err(index) => {
-                self.0.insert(index, (quantity, balance));
-                None
+        let Err(index) = self.find_index(quantity) else {
+            return (self.get_mut(&quantity)).map(|units| std::mem::replace(units, balance));
+        };
+        if let Storage::Inline {
+            length,
+            quantities,
+            units,
+        } = &self.0
+            && usize::from(*length) == INLINE_COUNT
+        {
+            let (quantities, units) = (quantities.to_vec(), units.to_vec());
+            self.0 = Storage::Heap { quantities, units };
+        }
+        match &mut self.0 {
+            Storage::Inline {
+                length,
+                quantities,
+                units,
+            } => {
+                quantities.copy_within(index..usize::from(*length), index + 1);
+                units.copy_within(index..usize::from(*length), index + 1);
+                (quantities[index], units[index]) = (quantity, balance);
+                *length += 1;
+            }
+            Storage::Heap { quantities, units } => {
+                quantities.insert(index, quantity);
+                units.insert(index, balance);
             }
         }
+        None
     }
 
     /// Removes the balance of `quantity`, and returns it.
     pub fn remove(&mut self, quantity: &QuantityId) -> Option<u64> {
-        let (_, balance) = self.0.remove(self.find_index(*quantity).ok()?);
-        if 4 * self.0.len() < self.0.capacity() {
-            self.0.shrink_to_fit();
+        let index = self.find_index(*quantity).ok()?;
+        let balance = self.get_slices().1[index];
+        match &mut self.0 {
+            Storage::Inline {
+                length,
+                quantities,
+                units,
+            } => {
+                quantities.copy_within(index + 1.., index);
+                units.copy_within(index + 1.., index);
+                *length -= 1;
+            }
+            Storage::Heap { quantities, units } => {
+                quantities.remove(index);
+                units.remove(index);
+                if 4 * units.len() < units.capacity() {
+                    *self = std::mem::take(self).into_iter().collect();
+                }
+            }
         }
         Some(balance)
     }
 
     /// Keeps the balances that `is_kept` accepts.
     pub fn retain(&mut self, mut is_kept: impl FnMut(&QuantityId, &mut u64) -> bool) {
-        (self.0).retain(|(quantity, balance)| is_kept(quantity, balance));
+        let select_entry = |(quantity, mut balance): Entry| {
+            is_kept(&quantity, &mut balance).then_some((quantity, balance))
+        };
+        *self = std::mem::take(self)
+            .into_iter()
+            .filter_map(select_entry)
+            .collect();
     }
 
     /// Iterates over the quantities with their balances.
+    #[inline]
     pub fn iter(&self) -> Iter<'_> {
-        self.0.iter().map(|(quantity, balance)| (quantity, balance))
+        let (quantities, units) = self.get_slices();
+        quantities.iter().zip(units)
     }
 
     /// Iterates over the quantities.
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = &QuantityId> {
-        self.iter().map(|(quantity, _)| quantity)
+        self.get_slices().0.iter()
     }
 
     /// Iterates over the balances.
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &u64> {
-        self.iter().map(|(_, balance)| balance)
+        self.get_slices().1.iter()
     }
 }
 
@@ -140,7 +254,7 @@ impl<const LENGTH: usize> From<[Entry; LENGTH]> for Balances {
 
 impl From<BTreeMap<QuantityId, u64>> for Balances {
     fn from(entries: BTreeMap<QuantityId, u64>) -> Self {
-        Self(entries.into_iter().collect())
+        Self::from_iter(entries)
     }
 }
 
@@ -149,7 +263,8 @@ impl IntoIterator for Balances {
     type IntoIter = smallvec::IntoIter<[Entry; INLINE_COUNT]>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.0.into_iter()
+        let entries = self.iter().map(|(&quantity, &balance)| (quantity, balance));
+        smallvec::SmallVec::from_iter(entries).into_iter()
     }
 }
 

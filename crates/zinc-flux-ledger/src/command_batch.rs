@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{DecodeError, check_field};
 use crate::limits::{MAX_NAME_BYTES, MAX_OPERATION_COUNT};
-use crate::{AccountId, AccountTable, Command, CommandKey};
+use crate::{AccountId, AccountTable, Command, CommandKey, Location, Operation, QuantityId};
 
 /// Commands for one region. Those of the batch's caller that have only `Move` and `RequireAccount`
 /// are *flat*: the batch holds their encoding. It holds all others as *general* commands.
@@ -29,9 +29,31 @@ pub struct CommandBatch {
     last_key: CommandKey,
     /// The accounts that flat commands name, each with the index of its command.
     flat_accounts: Vec<(usize, AccountId)>,
+    flat_cells: Vec<(QuantityId, u32)>,
     flat_operation_count: usize,
     /// It exceeds the ID of every quantity that a flat command names.
     flat_quantity_count: usize,
+}
+
+impl Command {
+    /// Returns the account of the first operation, if that is of a frequent kind.
+    fn find_first_account(&self) -> Option<AccountId> {
+        match *self.operations.first()? {
+            Operation::RequireAccount { account }
+            | Operation::Carry { account, .. }
+            | Operation::Transfer { account, .. }
+            | Operation::Source {
+                to: Location::Account(account),
+                ..
+            }
+            | Operation::Sink {
+                from: Location::Account(account),
+                ..
+            } => Some(account),
+            Operation::Get { account, .. } | Operation::Put { account, .. } => account,
+            _ => None,
+        }
+    }
 }
 
 /// One command of a [`CommandBatch`].
@@ -68,8 +90,19 @@ impl CommandBatch {
             command_count: 0,
             last_key: CommandKey(0),
             flat_accounts: Vec::new(),
+            flat_cells: Vec::new(),
             flat_operation_count: 0,
             flat_quantity_count: 0,
+        }
+    }
+
+    /// Creates an empty batch of the same caller, with the capacity for contents like those of this one.
+    pub fn create_similar(&self) -> Self {
+        Self {
+            items: Vec::with_capacity(self.items.capacity()),
+            flat_accounts: Vec::with_capacity(self.flat_accounts.capacity()),
+            flat_cells: Vec::with_capacity(self.flat_cells.capacity()),
+            ..Self::new(self.caller.clone())
         }
     }
 
@@ -141,9 +174,10 @@ impl CommandBatch {
         operations: impl Iterator<Item = FlatOperation>,
     ) {
         for operation in operations {
-            for account in operation.list_accounts().into_iter().flatten() {
-                self.flat_accounts.push((self.command_count, account));
-            }
+            operation.visit_locations(
+                |account| self.flat_accounts.push((self.command_count, account)),
+                |quantity, cell| self.flat_cells.push((quantity, cell)),
+            );
             if let FlatOperation::Move { quantity, .. } = operation {
                 self.flat_quantity_count =
                     (self.flat_quantity_count).max(usize::from(quantity.0) + 1);
@@ -176,7 +210,11 @@ impl CommandBatch {
         &'a self,
         table: &AccountTable,
     ) -> impl Iterator<Item = (usize, Cow<'a, Command>)> + use<'a> {
-        table.prefetch_slots(self.flat_accounts.iter().map(|&(_, account)| account));
+        let general_accounts =
+            (self.general_commands.iter()).filter_map(Command::find_first_account);
+        table.prefetch_slots(
+            (self.flat_accounts.iter().map(|&(_, account)| account)).chain(general_accounts),
+        );
         let accounts =
             (self.flat_accounts.iter()).filter(|(_, account)| !table.prefetch_account(*account));
         let mut indexes = Vec::from_iter(accounts.map(|&(index, _)| index));
@@ -191,13 +229,17 @@ impl CommandBatch {
             .map(|(index, command)| (index, command.to_command(&self.caller)))
     }
 
+    pub(crate) fn get_flat_cells(&self) -> &[(QuantityId, u32)] {
+        &self.flat_cells
+    }
+
     pub(crate) fn get_flat_quantity_count(&self) -> usize {
         self.flat_quantity_count
     }
 
     /// Moves the commands at the ascending `indexes` to a new batch.
     pub fn split_off_commands(&mut self, indexes: &[usize]) -> Self {
-        let mut batches = [(); 2].map(|()| Self::new(self.caller.clone()));
+        let mut batches = [self.create_similar(), Self::new(self.caller.clone())];
         let mut general_commands = std::mem::take(&mut self.general_commands).into_iter();
         let mut indexes = indexes.iter().copied().peekable();
         for (index, item) in ItemReader::new(&self.items).enumerate() {

@@ -49,7 +49,9 @@ pub fn prefetch_small_struct<T>(value: &T) {
     for line_index in 0..size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
         prefetch_line(start + line_index * CACHE_LINE_BYTES);
     }
-    prefetch_line(start + size_of::<T>().saturating_sub(1));
+    if align_of::<T>() < CACHE_LINE_BYTES {
+        prefetch_line(start + size_of::<T>().saturating_sub(1));
+    }
 }
 
 /// Starts loading the memory of the next `count` items that `items` will hold without growing.

@@ -10,7 +10,7 @@ const COMMANDS_PER_MS: u64 = 500;
 const VIRTUAL_DURATION_MS: u64 = 14_000;
 const START_TIME_MS: u64 = 1_700_000_000_000;
 const CELL_COUNT: u32 = 4096;
-const QUANTITY_COUNT: u16 = 3;
+const QUANTITY_COUNT: u16 = 6;
 
 fn create_region(account_count: u64) -> RegionState {
     let definition = RegionDefinition {

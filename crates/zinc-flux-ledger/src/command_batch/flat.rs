@@ -70,14 +70,25 @@ impl FlatOperation {
         }
     }
 
-    #[inline]
-    pub(crate) fn list_accounts(self) -> [Option<AccountId>; 2] {
+    /// Calls `visit_account` or `visit_cell` for each location.
+    #[inline(always)]
+    pub(crate) fn visit_locations(
+        self,
+        mut visit_account: impl FnMut(AccountId),
+        mut visit_cell: impl FnMut(QuantityId, u32),
+    ) {
         match self {
-            Self::Move { from, to, .. } => [from, to].map(|location| match location {
-                Location::Account(account) => Some(account),
-                Location::Cell(_) => None,
-            }),
-            Self::RequireAccount { account } => [Some(account), None],
+            Self::Move {
+                from, to, quantity, ..
+            } => {
+                for location in [from, to] {
+                    match location {
+                        Location::Account(account) => visit_account(account),
+                        Location::Cell(cell) => visit_cell(quantity, cell),
+                    }
+                }
+            }
+            Self::RequireAccount { account } => visit_account(account),
         }
     }
 

@@ -78,6 +78,16 @@ impl Column {
         }
     }
 
+    /// Starts loading `cell` into the cache, if the column is dense.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, cell: u32) {
+        if let Self::Dense(values) = self {
+            values
+                .get(cell as usize)
+                .map(zinc_flux_prefetch::prefetch_item);
+        }
+    }
+
     /// Adds `amount` to `cell`, and returns its previous value.
     #[inline(always)]
     pub fn add_amount(&mut self, cell: u32, amount: u64) -> u64 {

@@ -232,6 +232,15 @@ impl LoggedFields {
         field.add_to_total(sign, amount.into());
     }
 
+    /// Starts loading what [`write_cell`](Self::write_cell) changes. The arguments may be invalid.
+    #[inline]
+    pub fn prefetch_cell(&self, quantity: QuantityId, cell: u32) {
+        if let Some(field) = self.fields.get(usize::from(quantity.0)) {
+            field.exact_writes.prefetch_cell(cell);
+            field.deposits.prefetch_cell(cell);
+        }
+    }
+
     /// Writes `amounts` to the cells from `first_cell` on. Returns their sum.
     pub fn write_cells(
         &mut self,

@@ -152,6 +152,17 @@ impl FieldStore {
         self.count_logged_units(quantity, amount.into());
     }
 
+    /// Starts loading what [`write_cell`](Self::write_cell) changes. The arguments may be invalid.
+    #[inline]
+    pub fn prefetch_cell(&self, quantity: usize, cell: u32) {
+        if let Some(field) = self.fields.get(quantity) {
+            field.values.prefetch_cell(cell);
+            if let Pending::Baseline(baseline) = &field.pending {
+                baseline.values.prefetch_cell(cell);
+            }
+        }
+    }
+
     /// Starts a tick, and prefetches the cells that it is likely to write.
     pub fn begin_tick(&mut self) {
         self.undo_log = UndoLog::acquire();

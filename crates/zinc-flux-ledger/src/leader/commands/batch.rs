@@ -68,6 +68,9 @@ impl RegionLeader {
                 .map(|(index, _)| index)
                 .last();
         }
+        for &(quantity, cell) in batch.get_flat_cells() {
+            self.fields.prefetch_cell(quantity.0.into(), cell);
+        }
         let (mut results, mut capacity_cause) = (Vec::with_capacity(batch.len()), None);
         let mut commands = batch.list_items().peekable();
         loop {

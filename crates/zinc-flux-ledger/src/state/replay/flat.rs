@@ -6,15 +6,15 @@ use smallvec::SmallVec;
 
 use crate::codec::check_field;
 use crate::command_batch::{FlatCommand, Item, ItemReader};
-use crate::fields::FieldStore;
+use crate::fields::{FieldStore, LoggedFields};
 use crate::record::FlatRunHeader;
 use crate::sign::Sign;
 use crate::state::effect::{BalanceWrite, Imbalance};
 use crate::state::keys::KeyRun;
 use crate::state::{AppliedRecord, RecordError, RegionState, Undo};
-use crate::{AccountId, FlatOperation};
+use crate::{AccountId, FlatOperation, Location, QuantityId};
 
-/// About this many accounts are loaded together, so that their cache misses overlap.
+/// The locations of about this many writes are loaded together, so that their cache misses overlap.
 const GROUP_LENGTH: usize = 128;
 
 /// Returns the debit and the credit of `operation`, if it is a move.
@@ -71,6 +71,7 @@ impl RegionState {
         is_applied
     }
 
+    /// Applies the run with `header` and `items` on a replica.
     pub(super) fn apply_flat_run(
         &mut self,
         header: FlatRunHeader,
@@ -78,12 +79,8 @@ impl RegionState {
         summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
         let (mut reader, mut command_count) = (ItemReader::new(items), 0);
-        let (mut accounts, mut group) = (
-            SmallVec::<[_; 2 * GROUP_LENGTH]>::new(),
-            (reader.clone(), 0),
-        );
-        let mut keys = KeyRun::default();
-        while let Some(item) = reader.next() {
+        let (mut keys, mut writes) = (KeyRun::default(), WriteGroup::default());
+        for item in &mut reader {
             let Item::Flat(command) = item else {
                 return Ok(check_field(false, "general item at index", command_count)?);
             };
@@ -93,44 +90,100 @@ impl RegionState {
             keys.push_command(command);
             let mut operations = command.list_operations();
             for operation in &mut operations {
-                for account in operation.list_accounts().into_iter().flatten() {
-                    accounts.push(account);
-                }
+                writes.push_operation(operation, &self.fields);
             }
             operations.check_end()?;
-            group.1 += 1;
-            if accounts.len() >= GROUP_LENGTH {
-                let (items, item_count) = std::mem::replace(&mut group, (reader.clone(), 0));
-                self.write_flat_balances(items.take(item_count), &accounts)?;
-                accounts.clear();
+            if writes.account_writes.len() + writes.cell_writes.len() >= GROUP_LENGTH {
+                self.apply_write_group(&mut writes)?;
             }
             command_count += 1;
         }
         reader.check_end()?;
         self.keys.insert_run(&mut keys, header.tick);
-        self.write_flat_balances(group.0, &accounts)?;
+        self.apply_write_group(&mut writes)?;
         self.feed.push_flat_run(header, items);
         self.command_count = (header.previous_sequence).wrapping_add(command_count as u64);
         summary.command_count += command_count;
         Ok(())
     }
 
-    /// Applies the moves of `items`, which name `accounts`.
-    fn write_flat_balances<'a>(
-        &mut self,
-        items: impl Iterator<Item = Item<'a>>,
-        accounts: &[AccountId],
-    ) -> Result<(), RecordError> {
-        let table = self.accounts.get_table();
-        table.prefetch_slots(accounts.iter().copied());
-        (accounts.iter()).for_each(|&account| _ = table.prefetch_account(account));
-        for item in items {
-            let Item::Flat(command) = item else { continue };
-            for [debit, credit] in command.list_operations().filter_map(list_writes) {
-                self.write_balance(debit, None, &mut Imbalance::default())?;
-                self.write_balance(credit, None, &mut Imbalance::default())?;
+    /// Applies and removes `writes`. Those of cells are unchecked, so they commute with all others.
+    fn apply_write_group(&mut self, writes: &mut WriteGroup) -> Result<(), RecordError> {
+        let accounts = writes.account_writes.iter().map(|write| write.location);
+        self.accounts.get_table().prefetch_slots(accounts.clone());
+        for write in &writes.cell_writes {
+            self.write_balance(
+                write.convert(Location::Cell),
+                None,
+                &mut Imbalance::default(),
+            )?;
+        }
+        accounts.for_each(|account| _ = self.accounts.get_table().prefetch_account(account));
+        for write in &writes.account_writes {
+            self.write_balance(
+                write.convert(Location::Account),
+                None,
+                &mut Imbalance::default(),
+            )?;
+        }
+        writes.cell_writes.clear();
+        writes.account_writes.clear();
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Write<Target> {
+    location: Target,
+    quantity: QuantityId,
+    sign: Sign,
+    amount: u64,
+}
+
+impl<Target> Write<Target> {
+    #[inline(always)]
+    fn new(location: Target, write: BalanceWrite) -> Self {
+        Self {
+            location,
+            quantity: write.quantity,
+            sign: write.sign,
+            amount: write.amount,
+        }
+    }
+
+    #[inline(always)]
+    fn convert(self, create_location: impl Fn(Target) -> Location) -> BalanceWrite {
+        BalanceWrite {
+            location: create_location(self.location),
+            quantity: self.quantity,
+            sign: self.sign,
+            amount: self.amount,
+        }
+    }
+}
+
+/// The writes that a replica has decoded and not applied, by kind and in order.
+#[derive(Default)]
+struct WriteGroup {
+    account_writes: SmallVec<[Write<AccountId>; GROUP_LENGTH]>,
+    cell_writes: SmallVec<[Write<u32>; GROUP_LENGTH]>,
+}
+
+impl WriteGroup {
+    /// Adds the writes of `operation`, and starts loading its cells from `fields`.
+    #[inline(always)]
+    fn push_operation(&mut self, operation: FlatOperation, fields: &LoggedFields) {
+        let Some(writes) = list_writes(operation) else {
+            return;
+        };
+        for write in writes {
+            match write.location {
+                Location::Account(account) => self.account_writes.push(Write::new(account, write)),
+                Location::Cell(cell) => {
+                    fields.prefetch_cell(write.quantity, cell);
+                    self.cell_writes.push(Write::new(cell, write));
+                }
             }
         }
-        Ok(())
     }
 }

@@ -101,7 +101,11 @@ impl Flow {
         self.get_count += address.get_count;
         self.batch.addresses.push_address(address);
         if self.batch_cost >= FULL_BATCH_COST || self.get_count >= MAX_BATCH_GET_COUNT {
-            let batch = AddressedBatch::new(self.batch.region, self.batch.commands.get_caller());
+            let batch = AddressedBatch {
+                commands: self.batch.commands.create_similar(),
+                addresses: ReplyAddresses::with_capacity(self.batch.commands.len()),
+                ..self.batch
+            };
             (self.full_batches).push(std::mem::replace(&mut self.batch, batch));
             (self.batch_cost, self.get_count) = (0, 0);
         }

@@ -39,6 +39,13 @@ pub(super) struct ReplyAddresses {
 }
 
 impl ReplyAddresses {
+    pub fn with_capacity(address_count: usize) -> Self {
+        Self {
+            addresses: Vec::with_capacity(address_count),
+            ..Self::default()
+        }
+    }
+
     #[inline]
     pub fn push_address(&mut self, address: ReplyAddress) {
         if !(self.outputs.last()).is_some_and(|output| output.is_same(address.output)) {
