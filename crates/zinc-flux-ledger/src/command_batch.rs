@@ -175,7 +175,11 @@ impl CommandBatch {
     ) {
         for operation in operations {
             operation.visit_locations(
-                |account| self.flat_accounts.push((self.command_count, account)),
+                |account| {
+                    if self.flat_accounts.last() != Some(&(self.command_count, account)) {
+                        self.flat_accounts.push((self.command_count, account));
+                    }
+                },
                 |quantity, cell| self.flat_cells.push((quantity, cell)),
             );
             if let FlatOperation::Move { quantity, .. } = operation {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::feed_queue::{EncodedEntry, EntryHeader, EntryQueue};
 use crate::codec::write_value;
 use crate::command_batch::{Item, ItemReader, measure_varint, write_varint};
-use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
+use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES, MAX_NAME_BYTES};
 use crate::record::FlatRunHeader;
 use crate::{
     AccountId, Balances, Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER,
@@ -62,7 +62,7 @@ impl Feed {
     /// Appends an entry for each flat command among `items`.
     pub fn push_flat_run(&mut self, header: FlatRunHeader, items: &[u8]) {
         // These are the fields of a `FeedEntry` that follow its sequence number.
-        let mut template = Vec::new();
+        let mut template = Vec::with_capacity(2 * MAX_NAME_BYTES);
         write_value(&(header.unix_time_ms, header.tick), &mut template);
         let key_offset = template.len();
         write_value(&(CommandKey::default(), header.caller), &mut template);

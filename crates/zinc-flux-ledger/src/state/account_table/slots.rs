@@ -14,6 +14,9 @@ use crate::{Account, AccountId};
 /// The mean number of slots per page. The first write to a page after a clone copies it.
 const MEAN_PAGE_LENGTH: usize = 64;
 
+/// A full page grows by about this many slots.
+const SLOT_GROWTH_COUNT: usize = 16;
+
 /// The generation of a slot that equals its packed row.
 pub(super) const UNCHANGED: u64 = 0;
 
@@ -91,9 +94,73 @@ fn get_parent_page(index: usize) -> usize {
     index - (1 << index.ilog2())
 }
 
+/// The index is an allocation of its own. Behind the slots, the control bytes of all pages would have the
+/// same offset in their memory pages, and would evict each other from the CPU cache.
+#[derive(Clone, Default)]
+struct Page {
+    /// The index of each of `slots`.
+    indexes: HashTable<u32>,
+    slots: Vec<Slot>,
+}
+
+impl Page {
+    fn from_slots(mut slots: Vec<Slot>) -> Self {
+        slots.shrink_to(slots.len() + SLOT_GROWTH_COUNT);
+        let mut indexes = HashTable::with_capacity(slots.len());
+        for (index, slot) in (0..).zip(&slots) {
+            indexes.insert_unique(hash_slot(slot), index, |&index| {
+                hash_slot(&slots[index as usize])
+            });
+        }
+        Self { indexes, slots }
+    }
+
+    #[inline(always)]
+    fn find_index(&self, hash: u64, id: AccountId) -> Option<usize> {
+        let index = (self.indexes).find(hash, |&index| self.slots[index as usize].id == id)?;
+        Some(*index as usize)
+    }
+
+    fn insert(&mut self, slot: Slot) -> &mut Slot {
+        let (index, slots) = (self.slots.len(), &mut self.slots);
+        (self.indexes).insert_unique(hash_slot(&slot), index as u32, |&index| {
+            hash_slot(&slots[index as usize])
+        });
+        if index == slots.capacity() {
+            slots.reserve_exact(SLOT_GROWTH_COUNT.min(index + 1).max(index / 4));
+        }
+        slots.push(slot);
+        &mut slots[index]
+    }
+
+    fn remove(&mut self, hash: u64, id: AccountId) -> Option<Slot> {
+        let entry = (self.indexes).find_entry(hash, |&index| self.slots[index as usize].id == id);
+        let (index, _) = entry.ok()?.remove();
+        let slot = self.slots.swap_remove(index as usize);
+        if let Some(moved_slot) = self.slots.get(index as usize) {
+            let is_moved = |&other_index: &u32| other_index as usize == self.slots.len();
+            *(self.indexes.find_mut(hash_slot(moved_slot), is_moved))
+                .expect("each slot has an index") = index;
+        }
+        Some(slot)
+    }
+
+    /// Moves the slots that `is_selected` accepts to `removed_slots`.
+    fn extract_slots(
+        &mut self,
+        mut is_selected: impl FnMut(&Slot) -> bool,
+        removed_slots: &mut Vec<Slot>,
+    ) {
+        removed_slots.extend(self.slots.extract_if(.., |slot| is_selected(slot)));
+        if self.slots.len() < self.indexes.len() {
+            *self = Self::from_slots(std::mem::take(&mut self.slots));
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct SlotTable {
-    pages: Vec<Arc<HashTable<Slot>>>,
+    pages: Vec<Arc<Page>>,
     slot_count: usize,
 }
 
@@ -110,7 +177,7 @@ impl SlotTable {
     pub fn get(&self, id: AccountId) -> Option<&Slot> {
         let hash = hash_id(id);
         let page = self.pages.get(select_page(hash, self.pages.len()))?;
-        page.find(hash, |slot| slot.id == id)
+        Some(&page.slots[page.find_index(hash, id)?])
     }
 
     /// Starts loading the slots that are most likely those of `ids`. Each pass follows one more pointer
@@ -120,9 +187,11 @@ impl SlotTable {
         let pages = ids
             .map(hash_id)
             .filter_map(|hash| Some((hash, self.pages.get(select_page(hash, self.pages.len()))?)));
-        (pages.clone()).for_each(|(_, page)| prefetch_small_struct::<HashTable<Slot>>(page));
+        (pages.clone()).for_each(|(_, page)| prefetch_small_struct::<Page>(page));
         for (hash, page) in pages {
-            page.iter_hash(hash).next().map(prefetch_small_struct);
+            for &index in page.indexes.iter_hash(hash) {
+                page.slots.get(index as usize).map(prefetch_small_struct);
+            }
         }
     }
 
@@ -130,12 +199,14 @@ impl SlotTable {
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Slot> {
         let hash = hash_id(id);
         let page_index = select_page(hash, self.pages.len());
-        Arc::make_mut(self.pages.get_mut(page_index)?).find_mut(hash, |slot| slot.id == id)
+        let page = Arc::make_mut(self.pages.get_mut(page_index)?);
+        let index = page.find_index(hash, id)?;
+        Some(&mut page.slots[index])
     }
 
     /// Iterates in no particular order.
     pub fn list_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.pages.iter().flat_map(|page| page.iter())
+        self.pages.iter().flat_map(|page| &page.slots)
     }
 
     /// Inserts `slot`, whose ID the table must lack.
@@ -146,15 +217,14 @@ impl SlotTable {
         self.slot_count += 1;
         let hash = hash_slot(&slot);
         let page_index = select_page(hash, self.pages.len());
-        let page = Arc::make_mut(&mut self.pages[page_index]);
-        page.insert_unique(hash, slot, hash_slot).into_mut()
+        Arc::make_mut(&mut self.pages[page_index]).insert(slot)
     }
 
     pub fn remove(&mut self, id: AccountId) -> Option<Slot> {
         let hash = hash_id(id);
         let page_index = select_page(hash, self.pages.len());
         let page = Arc::make_mut(self.pages.get_mut(page_index)?);
-        let (slot, _) = page.find_entry(hash, |slot| slot.id == id).ok()?.remove();
+        let slot = page.remove(hash, id)?;
         self.slot_count -= 1;
         self.remove_sparse_page();
         Some(slot)
@@ -164,29 +234,25 @@ impl SlotTable {
     pub fn extract_slots(
         &mut self,
         page_index: usize,
-        mut is_selected: impl FnMut(&Slot) -> bool,
+        is_selected: impl FnMut(&Slot) -> bool,
         removed_slots: &mut Vec<Slot>,
     ) {
         let (page, start) = (
             Arc::make_mut(&mut self.pages[page_index]),
             removed_slots.len(),
         );
-        removed_slots.extend(page.extract_if(|slot| is_selected(slot)));
-        page.shrink_to(2 * page.len(), hash_slot);
+        page.extract_slots(is_selected, removed_slots);
         self.slot_count -= removed_slots.len() - start;
     }
 
     fn add_page(&mut self) {
-        let (index, mut page) = (self.pages.len(), HashTable::new());
+        let (index, mut slots) = (self.pages.len(), Vec::new());
         if index > 0 {
-            let parent = Arc::make_mut(&mut self.pages[get_parent_page(index)]);
-            page.reserve(parent.len() / 2, hash_slot);
-            for slot in parent.extract_if(|slot| select_page(hash_slot(slot), index + 1) == index) {
-                page.insert_unique(hash_slot(&slot), slot, hash_slot);
-            }
-            parent.shrink_to_fit(hash_slot);
+            let is_moved = |slot: &Slot| select_page(hash_slot(slot), index + 1) == index;
+            Arc::make_mut(&mut self.pages[get_parent_page(index)])
+                .extract_slots(is_moved, &mut slots);
         }
-        self.pages.push(Arc::new(page));
+        self.pages.push(Arc::new(Page::from_slots(slots)));
     }
 
     /// Merges the last page into its parent if the pages are mostly empty. Returns whether it did.
@@ -196,9 +262,9 @@ impl SlotTable {
         else {
             return false;
         };
-        for slot in Arc::unwrap_or_clone(self.pages.remove(index)) {
+        for slot in Arc::unwrap_or_clone(self.pages.remove(index)).slots {
             let parent = Arc::make_mut(&mut self.pages[get_parent_page(index)]);
-            parent.insert_unique(hash_slot(&slot), slot, hash_slot);
+            parent.insert(slot);
         }
         true
     }

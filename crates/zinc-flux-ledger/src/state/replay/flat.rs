@@ -120,10 +120,12 @@ impl RegionState {
         }
         accounts.for_each(|account| _ = self.accounts.get_table().prefetch_account(account));
         for write in &writes.account_writes {
-            self.write_balance(
-                write.convert(Location::Account),
-                None,
-                &mut Imbalance::default(),
+            self.check_quantity(write.quantity)?;
+            (self.accounts).write_balance(
+                write.location,
+                write.quantity,
+                write.sign,
+                write.amount,
             )?;
         }
         writes.cell_writes.clear();
