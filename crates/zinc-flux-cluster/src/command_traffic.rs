@@ -28,6 +28,11 @@ const MIDPOINT_TOLERANCE: Duration = Duration::from_micros(1500);
 /// Earlier commands wait this long past the midpoint, so that they can share the sync of that read.
 const MIDPOINT_DELAY: Duration = Duration::from_micros(300);
 
+/// A node whose slow regions keep exchanging parcels commits those once per this interval.
+const PARCEL_INTERVAL: Duration = Duration::from_millis(5);
+/// It may be ahead of that rate by this much, so that occasional parcels never wait.
+const MAX_PARCEL_LEAD: Duration = Duration::from_millis(100);
+
 /// The latest frame of a node's fast regions.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CommandFrame {
@@ -45,6 +50,9 @@ pub(crate) struct CommandTraffic {
     overlap_count: usize,
     busy_end: Duration,
     frame: Option<CommandFrame>,
+    /// When parcels last committed, and when they would have at exactly one commit per interval.
+    parcel_time: Duration,
+    paced_parcel_time: Duration,
 }
 
 impl CommandTraffic {
@@ -102,6 +110,19 @@ impl CommandTraffic {
     /// Returns whether the ticks of a frame have just begun, so that a record can still share their sync.
     pub fn is_frame_starting(&self, now: Duration) -> bool {
         (self.get_frame(now)).is_some_and(|frame| now + frame.period / 3 < frame.midpoint)
+    }
+
+    /// Returns until when a record with only parcels waits. With `None`, it counts as committed now.
+    pub fn pace_parcels(&mut self, now: Duration) -> Option<Duration> {
+        if now != self.parcel_time {
+            let earliest_time = self.paced_parcel_time.saturating_sub(MAX_PARCEL_LEAD);
+            if now < earliest_time {
+                return Some(earliest_time);
+            }
+            self.parcel_time = now;
+            self.paced_parcel_time = self.paced_parcel_time.max(now) + PARCEL_INTERVAL;
+        }
+        None
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {

@@ -121,6 +121,9 @@ pub struct Tuning {
     pub lazy_follower_delay_ms: u64,
     /// Whether a command waits for an imminent tick, to share its write and its sync.
     pub fold_commands: bool,
+    /// Whether the commands of a frame's first half commit at its midpoint. That halves their longest
+    /// wait, for one more sync per frame. `journal/command-path.md` has the trade-off.
+    pub midpoint_commits: bool,
     /// Whether a faster sender transmits only shortly before the receiver's next tick.
     pub rate_matching: bool,
     /// The longest time for which the driver leaves inbound frames unread, so that they share a
@@ -173,6 +176,7 @@ impl Default for Tuning {
             delta_frames: true,
             lazy_follower_delay_ms: 100,
             fold_commands: true,
+            midpoint_commits: true,
             rate_matching: true,
             frame_poll_interval_ms: 8,
             busy_tick_count: 8,

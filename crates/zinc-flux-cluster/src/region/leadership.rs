@@ -21,12 +21,11 @@ use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::full_notices::FullNotices;
 use super::handover::Handover;
 use super::reads::{ReadQueue, answer_read, needs_confirmation};
+use super::record_timing::{FULL_RECORD_BYTES, RecordAction};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
-use super::writes::{
-    FULL_RECORD_BYTES, RecordAction, WriteExecutor, is_pipeline_full, select_record_action,
-};
+use super::writes::{WriteExecutor, is_pipeline_full};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
@@ -158,7 +157,9 @@ impl Leadership {
             return Err(TickError::NotLeader { region });
         }
         let start = self.schedule.record_start(context, tick_rate);
-        if let Some(time) = self.schedule.next_tick_time {
+        if let Some(time) = self.schedule.next_tick_time
+            && context.config.tuning.midpoint_commits
+        {
             (context.command_traffic).record_tick(start.time, time - start.time);
         }
         Ok((leader, start))
@@ -168,7 +169,7 @@ impl Leadership {
     /// replica must advance now; otherwise nothing is due before the commit, which advances it.
     pub fn stage_tick(&mut self, context: &mut Context, tick: SealedTick) -> (Option<LogId>, bool) {
         context.slices.end_tick(context.now.monotonic);
-        self.writes.first_command_time = None;
+        self.writes.open_writes = Default::default();
         let deferrable = tick.get_deferrable_record();
         let (leader, record) = tick.finish(&mut self.exchange);
         self.leader = Some(leader);
@@ -186,7 +187,7 @@ impl Leadership {
         let Some(leader) = &mut self.leader else {
             return;
         };
-        self.writes.first_command_time = None;
+        self.writes.open_writes = Default::default();
         let deferrable = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
             self.propose_record(context, propose, record, deferrable);
@@ -325,6 +326,7 @@ impl Leadership {
                 || (!expects_tick && leader.has_acknowledged_parcel(&self.exchange));
             if self.writes.marker_gate.is_open() && has_input {
                 leader.apply_urgent_input(&mut self.exchange);
+                self.writes.open_writes.has_parcels = true;
             }
             (self.writes).execute_writes(context, leader, state, &mut self.commit_queue, tick_time);
             if std::mem::take(&mut self.writes.has_closed_links) {
@@ -334,8 +336,7 @@ impl Leadership {
             if is_pipeline_full(&self.commit_queue, record_bytes) {
                 return;
             }
-            let command_time = self.writes.first_command_time;
-            match select_record_action(context, record_bytes, tick_time, command_time) {
+            match (self.writes.open_writes).select_action(context, record_bytes, tick_time) {
                 RecordAction::WaitUntil(time) => self.batch_deadline = Some(time),
                 RecordAction::Propose(propose) => self.flush_open_record(context, propose),
             }

@@ -29,6 +29,7 @@ mod message_router;
 mod overload_meter;
 mod prefetch;
 mod reads;
+mod record_timing;
 mod replica;
 mod replica_set;
 mod snapshot_jobs;

@@ -1,7 +1,6 @@
-//! Commands and other writes between ticks.
+//! Executes commands and other writes between ticks.
 //!
-//! Invariant: a write waits for a tick only if that tick is imminent and the node has enough
-//! commands to share a sync, so an idle region answers at once at any tick rate.
+//! Invariant: the response to a write joins the open record, and leaves only once that has committed.
 
 use std::time::Duration;
 
@@ -9,15 +8,15 @@ use zinc_flux_ledger::{
     CommandError, CommandKey, RegionId, RegionLeader, RegionPhase, RegionState, StepAction,
     StepError, TickRate, TopologyStep,
 };
-use zinc_flux_replication::Replication;
 
 use super::account_gate::AccountGate;
 use super::cell_reads::CellReads;
-use super::commit_queue::{CommitQueue, DeferredResponse, ProposeFunction};
+use super::commit_queue::{CommitQueue, DeferredResponse};
 use super::cut_pacing::MarkerGate;
 use super::delivery_sender::DeliverySender;
 use super::full_notices::NOTICE_DURATION;
 use super::message_router::MessageRouter;
+use super::record_timing::{FULL_RECORD_BYTES, OpenWrites, is_imminent};
 use super::state_gate::StateGate;
 use super::view_gate::ViewGate;
 use super::write_queue::WriteQueue;
@@ -34,13 +33,6 @@ use crate::request::ReplyTo;
 /// record may be proposed behind three times as many.
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
-/// No further write joins an open record of this size, so that replicas apply it in one short step. It
-/// is worth a sync of its own, and waits for no tick.
-pub(super) const FULL_RECORD_BYTES: usize = 48 << 10;
-/// A write waits for the next tick only if that is expected within this time.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
-/// How long a write keeps waiting for a tick that is late.
-const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
 
 /// Takes a leader's writes from their arrival to the open record.
 pub(super) struct WriteExecutor {
@@ -57,8 +49,7 @@ pub(super) struct WriteExecutor {
     pub cell_reads: CellReads,
     /// Whether a step has closed links, whose backlog must not wait for a tick.
     pub has_closed_links: bool,
-    /// When the open record got its first command.
-    pub first_command_time: Option<Duration>,
+    pub open_writes: OpenWrites,
     clock: GroupClock,
 }
 
@@ -75,7 +66,7 @@ impl WriteExecutor {
             settled_epoch: None,
             cell_reads: CellReads::default(),
             has_closed_links: false,
-            first_command_time: None,
+            open_writes: OpenWrites::default(),
             clock,
         }
     }
@@ -111,11 +102,12 @@ impl WriteExecutor {
                     })
                 })
         {
-            if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request {
-                self.first_command_time.get_or_insert(context.now.monotonic);
-                if next_tick_time.is_some_and(|time| is_imminent(context, time)) {
-                    context.record_commands(reply_to, commands.len());
-                }
+            self.open_writes
+                .record_request(context.now.monotonic, &request);
+            if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
+                && next_tick_time.is_some_and(|time| is_imminent(context, time))
+            {
+                context.record_commands(reply_to, commands.len());
             }
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
@@ -185,48 +177,6 @@ pub(super) fn is_pipeline_full(commit_queue: &CommitQueue, record_bytes: usize) 
     };
     commit_queue.count_records() >= factor * MAX_PIPELINED_RECORD_COUNT
         || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES
-}
-
-/// What becomes of an open record between ticks.
-pub(super) enum RecordAction {
-    WaitUntil(Duration),
-    Propose(ProposeFunction),
-}
-
-/// Decides on an open record of `record_bytes`, in a region whose next tick is at `tick_time`.
-///
-/// If the node batches commands, the record waits for the midpoint of the frame or for an imminent tick.
-/// That of a region whose tick is distant is staged, and shares the sync and the packets of the next frame.
-pub(super) fn select_record_action(
-    context: &Context,
-    record_bytes: usize,
-    tick_time: Option<Duration>,
-    first_command_time: Option<Duration>,
-) -> RecordAction {
-    let (now, traffic) = (context.now.monotonic, &context.command_traffic);
-    let Some(tick_time) = tick_time.filter(|_| traffic.is_busy(now)) else {
-        return RecordAction::Propose(Replication::propose);
-    };
-    let is_distant = tick_time > now + MAX_BATCH_DELAY;
-    if is_distant && first_command_time.is_some() && traffic.is_frame_starting(now) {
-        return RecordAction::Propose(Replication::propose);
-    }
-    let deadline = (first_command_time.and_then(|time| traffic.find_midpoint_deadline(now, time)))
-        .or(is_imminent(context, tick_time).then_some(tick_time + MAX_TICK_LATENESS));
-    match deadline {
-        Some(time) if time > now && (1..FULL_RECORD_BYTES).contains(&record_bytes) => {
-            RecordAction::WaitUntil(time)
-        }
-        None if is_distant => RecordAction::Propose(Replication::stage_entry),
-        _ => RecordAction::Propose(Replication::propose),
-    }
-}
-
-fn is_imminent(context: &Context, tick_time: Duration) -> bool {
-    let now = context.now.monotonic;
-    context.config.tuning.fold_commands
-        && tick_time <= now + MAX_BATCH_DELAY
-        && now < tick_time + MAX_TICK_LATENESS
 }
 
 fn execute_write(
