@@ -129,3 +129,29 @@ impl CommandTraffic {
         now < self.busy_end
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers two records every `interval_ms` for 10 s, and returns how many times they commit at once.
+    fn count_parcel_commits(interval_ms: usize) -> usize {
+        let mut traffic = CommandTraffic::default();
+        let times = (1000..11_000)
+            .step_by(interval_ms)
+            .map(Duration::from_millis);
+        let commits = times.filter(|&now| {
+            let deadline = traffic.pace_parcels(now);
+            assert_eq!(traffic.pace_parcels(now), deadline);
+            assert!(deadline.is_none_or(|time| time <= now + PARCEL_INTERVAL));
+            deadline.is_none()
+        });
+        commits.count()
+    }
+
+    #[test]
+    fn only_sustained_parcels_wait() {
+        assert_eq!([5, 50].map(count_parcel_commits), [2000, 200]);
+        assert_eq!(count_parcel_commits(1), 2020);
+    }
+}

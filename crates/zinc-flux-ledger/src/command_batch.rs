@@ -208,19 +208,27 @@ impl CommandBatch {
         })
     }
 
-    /// Iterates over the index and the contents of each general command, and of each flat one with
-    /// an account that `table` lacks. It starts loading the other accounts into the cache.
+    /// Iterates over the accounts that the flat commands name.
+    #[inline]
+    pub(crate) fn list_flat_accounts(&self) -> impl Iterator<Item = AccountId> + Clone {
+        self.flat_accounts.iter().map(|&(_, account)| account)
+    }
+
+    /// Starts loading the accounts of most commands from `table`.
+    pub(crate) fn prefetch_accounts(&self, table: &AccountTable) {
+        table.prefetch_slots(self.list_flat_accounts());
+        table
+            .prefetch_slots((self.general_commands.iter()).filter_map(Command::find_first_account));
+    }
+
+    /// Iterates over the index and the contents of each general command, and of each flat one that lacks
+    /// an account. `presence` has an element for each of [`list_flat_accounts`](Self::list_flat_accounts).
     pub(crate) fn select_commands<'a>(
         &'a self,
-        table: &AccountTable,
+        presence: &[bool],
     ) -> impl Iterator<Item = (usize, Cow<'a, Command>)> + use<'a> {
-        let general_accounts =
-            (self.general_commands.iter()).filter_map(Command::find_first_account);
-        table.prefetch_slots(
-            (self.flat_accounts.iter().map(|&(_, account)| account)).chain(general_accounts),
-        );
-        let accounts =
-            (self.flat_accounts.iter()).filter(|(_, account)| !table.prefetch_account(*account));
+        let accounts = (self.flat_accounts.iter().zip(presence))
+            .filter_map(|(account, is_present)| (!is_present).then_some(account));
         let mut indexes = Vec::from_iter(accounts.map(|&(index, _)| index));
         indexes.dedup();
         let selected_count = indexes.len() + self.general_commands.len();

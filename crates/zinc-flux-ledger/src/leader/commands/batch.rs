@@ -19,9 +19,14 @@ use crate::{
 const MAX_REFUSED_CARRY_BYTES: usize = 32 << 20;
 
 impl RegionState {
-    /// Returns the indexes of the commands that name a missing account, or accept a missing offer.
+    /// Returns the indexes of the commands that name a missing account, or accept a missing offer. It may
+    /// omit one, so it is only a hint.
     pub fn list_slow_commands(&self, batch: &CommandBatch) -> Vec<usize> {
-        (batch.select_commands(self.get_accounts()))
+        let presence = Vec::from_iter(
+            self.get_accounts()
+                .estimate_presence(batch.list_flat_accounts()),
+        );
+        (batch.select_commands(&presence))
             .filter(|(_, command)| !self.holds_accounts(command) || self.lacks_offer(command))
             .map(|(index, _)| index)
             .collect()
@@ -36,7 +41,14 @@ impl RegionLeader {
         batch: &CommandBatch,
         accounts: &mut BTreeMap<AccountId, MissingAccount>,
     ) -> usize {
-        (batch.select_commands(self.logged.get_accounts()))
+        let table = self.logged.get_accounts();
+        batch.prefetch_accounts(table);
+        let presence = Vec::from_iter(
+            batch
+                .list_flat_accounts()
+                .map(|account| table.prefetch_account(account)),
+        );
+        (batch.select_commands(&presence))
             .filter(|(_, command)| self.collect_missing_accounts(command, accounts))
             .count()
     }

@@ -127,6 +127,18 @@ impl AccountTable {
         self.slots.prefetch_slots(ids);
     }
 
+    /// Returns for each of `ids` whether there is such an account, without loading it. A collision of
+    /// hashes makes a result wrong, very rarely.
+    #[inline]
+    pub(crate) fn estimate_presence<Ids: Iterator<Item = AccountId> + Clone>(
+        &self,
+        ids: Ids,
+    ) -> impl Iterator<Item = bool> + use<'_, Ids> {
+        (self.slots.estimate_removals(ids.clone()).zip(ids)).map(|(is_removed, id)| {
+            is_removed.map_or_else(|| self.contains_key(&id), |is_removed| !is_removed)
+        })
+    }
+
     /// Returns whether there is an account with `id`, and starts loading its balances into the cache.
     #[inline]
     pub(crate) fn prefetch_account(&self, id: AccountId) -> bool {

@@ -3,9 +3,11 @@
 //! Invariant: the hash of an ID and the page count select its page (linear hashing). The table grows
 //! and shrinks by one page at a time, so no call takes time in proportion to the accounts.
 
+mod page;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hashbrown::HashTable;
+use page::Page;
 use triomphe::Arc;
 use zinc_flux_prefetch::prefetch_small_struct;
 
@@ -13,9 +15,6 @@ use crate::{Account, AccountId};
 
 /// The mean number of slots per page. The first write to a page after a clone copies it.
 const MEAN_PAGE_LENGTH: usize = 64;
-
-/// A full page grows by about this many slots.
-const SLOT_GROWTH_COUNT: usize = 16;
 
 /// The generation of a slot that equals its packed row.
 pub(super) const UNCHANGED: u64 = 0;
@@ -80,11 +79,11 @@ fn hash_slot(slot: &Slot) -> u64 {
     hash_id(slot.id)
 }
 
-/// A page uses the lowest and the highest bits of `hash`, and this function those between.
+/// A page uses the low half of `hash`, and this function the high one.
 #[inline]
 fn select_page(hash: u64, page_count: usize) -> usize {
     let mask = usize::MAX >> (page_count | 1).leading_zeros();
-    let index = (hash >> 24) as usize & mask;
+    let index = (hash >> 32) as usize & mask;
     // A mispredicted branch would keep the cache misses of consecutive lookups from overlapping.
     std::hint::select_unpredictable(index < page_count, index, index & (mask >> 1))
 }
@@ -92,70 +91,6 @@ fn select_page(hash: u64, page_count: usize) -> usize {
 /// Returns the page from which the one at `index`, which is not 0, was split.
 fn get_parent_page(index: usize) -> usize {
     index - (1 << index.ilog2())
-}
-
-/// The index is an allocation of its own. Behind the slots, the control bytes of all pages would have the
-/// same offset in their memory pages, and would evict each other from the CPU cache.
-#[derive(Clone, Default)]
-struct Page {
-    /// The index of each of `slots`.
-    indexes: HashTable<u32>,
-    slots: Vec<Slot>,
-}
-
-impl Page {
-    fn from_slots(mut slots: Vec<Slot>) -> Self {
-        slots.shrink_to(slots.len() + SLOT_GROWTH_COUNT);
-        let mut indexes = HashTable::with_capacity(slots.len());
-        for (index, slot) in (0..).zip(&slots) {
-            indexes.insert_unique(hash_slot(slot), index, |&index| {
-                hash_slot(&slots[index as usize])
-            });
-        }
-        Self { indexes, slots }
-    }
-
-    #[inline(always)]
-    fn find_index(&self, hash: u64, id: AccountId) -> Option<usize> {
-        let index = (self.indexes).find(hash, |&index| self.slots[index as usize].id == id)?;
-        Some(*index as usize)
-    }
-
-    fn insert(&mut self, slot: Slot) -> &mut Slot {
-        let (index, slots) = (self.slots.len(), &mut self.slots);
-        (self.indexes).insert_unique(hash_slot(&slot), index as u32, |&index| {
-            hash_slot(&slots[index as usize])
-        });
-        if index == slots.capacity() {
-            slots.reserve_exact(SLOT_GROWTH_COUNT.min(index + 1).max(index / 4));
-        }
-        slots.push(slot);
-        &mut slots[index]
-    }
-
-    fn remove(&mut self, hash: u64, id: AccountId) -> Option<Slot> {
-        let entry = (self.indexes).find_entry(hash, |&index| self.slots[index as usize].id == id);
-        let (index, _) = entry.ok()?.remove();
-        let slot = self.slots.swap_remove(index as usize);
-        if let Some(moved_slot) = self.slots.get(index as usize) {
-            let is_moved = |&other_index: &u32| other_index as usize == self.slots.len();
-            *(self.indexes.find_mut(hash_slot(moved_slot), is_moved))
-                .expect("each slot has an index") = index;
-        }
-        Some(slot)
-    }
-
-    /// Moves the slots that `is_selected` accepts to `removed_slots`.
-    fn extract_slots(
-        &mut self,
-        mut is_selected: impl FnMut(&Slot) -> bool,
-        removed_slots: &mut Vec<Slot>,
-    ) {
-        removed_slots.extend(self.slots.extract_if(.., |slot| is_selected(slot)));
-        if self.slots.len() < self.indexes.len() {
-            *self = Self::from_slots(std::mem::take(&mut self.slots));
-        }
-    }
 }
 
 #[derive(Clone, Default)]
@@ -177,36 +112,59 @@ impl SlotTable {
     pub fn get(&self, id: AccountId) -> Option<&Slot> {
         let hash = hash_id(id);
         let page = self.pages.get(select_page(hash, self.pages.len()))?;
-        Some(&page.slots[page.find_index(hash, id)?])
+        page.get(hash, id)
     }
 
-    /// Starts loading the slots that are most likely those of `ids`. Each pass follows one more pointer
-    /// for all of them, so that their cache misses overlap.
+    /// Starts loading the index entries of `ids`, and returns the hash and the page of each. Each pass
+    /// follows one more pointer for all of them, so that their cache misses overlap.
+    #[inline]
+    fn prefetch_entries<Ids: Iterator<Item = AccountId> + Clone>(
+        &self,
+        ids: Ids,
+    ) -> impl Iterator<Item = Option<(u64, &Page)>> + use<'_, Ids> {
+        let pages = ids.map(hash_id).map(|hash| {
+            Some((
+                hash,
+                &**self.pages.get(select_page(hash, self.pages.len()))?,
+            ))
+        });
+        for page in pages.clone() {
+            page.inspect(|(_, page)| prefetch_small_struct::<Page>(page));
+        }
+        for page in pages.clone() {
+            page.inspect(|(hash, page)| page.prefetch_entry(*hash));
+        }
+        pages
+    }
+
+    /// Starts loading the slots that are most likely those of `ids`.
     #[inline]
     pub fn prefetch_slots(&self, ids: impl Iterator<Item = AccountId> + Clone) {
-        let pages = ids
-            .map(hash_id)
-            .filter_map(|hash| Some((hash, self.pages.get(select_page(hash, self.pages.len()))?)));
-        (pages.clone()).for_each(|(_, page)| prefetch_small_struct::<Page>(page));
-        for (hash, page) in pages {
-            for &index in page.indexes.iter_hash(hash) {
-                page.slots.get(index as usize).map(prefetch_small_struct);
-            }
+        for page in self.prefetch_entries(ids) {
+            page.inspect(|(hash, page)| page.prefetch_slot(*hash));
         }
+    }
+
+    /// Returns for each of `ids` whether its slot is removed, if it has one. It compares only hashes.
+    #[inline]
+    pub fn estimate_removals<Ids: Iterator<Item = AccountId> + Clone>(
+        &self,
+        ids: Ids,
+    ) -> impl Iterator<Item = Option<bool>> + use<'_, Ids> {
+        (self.prefetch_entries(ids))
+            .map(|page| page.and_then(|(hash, page)| page.is_hash_removed(hash)))
     }
 
     #[inline]
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Slot> {
         let hash = hash_id(id);
         let page_index = select_page(hash, self.pages.len());
-        let page = Arc::make_mut(self.pages.get_mut(page_index)?);
-        let index = page.find_index(hash, id)?;
-        Some(&mut page.slots[index])
+        Arc::make_mut(self.pages.get_mut(page_index)?).get_mut(hash, id)
     }
 
     /// Iterates in no particular order.
     pub fn list_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.pages.iter().flat_map(|page| &page.slots)
+        self.pages.iter().flat_map(|page| page.get_slots())
     }
 
     /// Inserts `slot`, whose ID the table must lack.
@@ -262,7 +220,7 @@ impl SlotTable {
         else {
             return false;
         };
-        for slot in Arc::unwrap_or_clone(self.pages.remove(index)).slots {
+        for slot in Arc::unwrap_or_clone(self.pages.remove(index)).into_slots() {
             let parent = Arc::make_mut(&mut self.pages[get_parent_page(index)]);
             parent.insert(slot);
         }
