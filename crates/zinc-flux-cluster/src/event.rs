@@ -13,8 +13,7 @@ pub struct CommitId {
     pub region: RegionId,
     /// The term of the leader that proposed it.
     pub term: u64,
-    /// Its position in the region's log. That of an announced tick may be lower by the changes of the
-    /// replica set that directly precede it.
+    /// Its position in the region's log.
     pub index: u64,
 }
 

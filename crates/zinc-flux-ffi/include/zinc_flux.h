@@ -813,12 +813,6 @@ ZfStatus zf_node_begin_batch(const struct ZfNode *node, struct ZfBatch **batch);
 // is replicated by itself. NULL is ignored.
 ZfStatus zf_batch_end(struct ZfBatch *batch);
 
-// Names the `regions` that the host will tick next, in that order. It is optional, and takes effect
-// from 64 regions, whose ticks then need not wait for the node.
-ZfStatus zf_batch_announce_ticks(const struct ZfBatch *batch,
-                                 const uint32_t *regions,
-                                 size_t region_count);
-
 // Credits the inbound transfers of `region` and opens its next tick. End the tick with
 // `zf_tick_commit` or `zf_tick_roll_back`.
 ZfStatus zf_batch_begin_tick(const struct ZfBatch *batch, uint32_t region, struct ZfTick **tick);

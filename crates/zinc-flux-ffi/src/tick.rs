@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use zinc_flux::{Batch, NodeHandle, OpenTick, RegionId, Tick};
 
-use crate::arguments::{borrow_array, require_pointer};
+use crate::arguments::require_pointer;
 use crate::event::ZfCommitId;
 use crate::node::ZfNode;
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
@@ -119,23 +119,6 @@ pub extern "C" fn zf_node_begin_batch(
 pub extern "C" fn zf_batch_end(batch: Option<Box<ZfBatch>>) -> ZfStatus {
     run_call(|| {
         drop(batch);
-        Ok(())
-    })
-}
-
-/// Names the `regions` that the host will tick next, in that order. It is optional, and takes effect
-/// from 64 regions, whose ticks then need not wait for the node.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn zf_batch_announce_ticks(
-    batch: Option<&ZfBatch>,
-    regions: *const u32,
-    region_count: usize,
-) -> ZfStatus {
-    run_call(|| {
-        let ZfBatch { batch, .. } = require_pointer("batch", batch)?;
-        // SAFETY: the crate's pointer contract.
-        let regions = unsafe { borrow_array("regions", regions, region_count) }?;
-        batch.announce_ticks(&Vec::from_iter(regions.iter().copied().map(RegionId)));
         Ok(())
     })
 }

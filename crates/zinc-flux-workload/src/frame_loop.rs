@@ -71,22 +71,10 @@ impl FrameLoop {
             .map(|&Reverse((frame, _))| self.timing.get_frame_time(frame))
     }
 
-    /// Returns the regions that have a tick due at run time `now`, in the order of `poll_tick`.
-    pub fn list_due_regions(&self, now: Duration) -> Vec<RegionId> {
-        let is_due = |frame| self.timing.get_frame_time(frame) <= now;
-        let mut ticks = Vec::new();
-        for &Reverse((mut frame, region)) in &self.queue {
-            if is_due(frame) {
-                while let next_frame = self.plan.schedule.find_due_frame(region, frame + 1)
-                    && is_due(next_frame)
-                {
-                    frame = next_frame;
-                }
-                ticks.push((frame, region));
-            }
-        }
-        ticks.sort_unstable();
-        ticks.into_iter().map(|(_, region)| region).collect()
+    /// Returns the number of regions that have a tick due at run time `now`.
+    pub fn count_due_ticks(&self, now: Duration) -> usize {
+        let is_due = |&&Reverse((frame, _)): &&_| self.timing.get_frame_time(frame) <= now;
+        self.queue.iter().filter(is_due).count()
     }
 
     /// Returns the next tick that is due at run time `now`.

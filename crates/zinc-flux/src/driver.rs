@@ -27,7 +27,6 @@ use crate::network::Network;
 use crate::node_lock::{NodeGuard, NodeLock};
 use crate::poller::Poller;
 use crate::submission_queue::SubmissionQueue;
-use crate::tick_queue::TickQueue;
 use crate::transport::{Transport, TransportEvent};
 
 type Responses = Vec<(ResponseCallback, RequestResult)>;
@@ -136,7 +135,6 @@ pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
     pub request_source: OnceLock<Weak<dyn RequestSource>>,
     pub submissions: SubmissionQueue,
-    pub ticks: TickQueue,
     publication: Mutex<Option<Publication>>,
     pub network: Network,
     /// The I/O threads acquire it in order. It notifies of a stop, a lifecycle event, or any event while
@@ -187,7 +185,6 @@ impl Driver {
             clock,
             request_source: OnceLock::new(),
             submissions: SubmissionQueue::default(),
-            ticks: TickQueue::default(),
             publication: Mutex::default(),
             state: NodeLock::new(state),
         }
@@ -262,19 +259,11 @@ impl Driver {
         self.read_clock_if_running(self.lock_state())
     }
 
-    /// Like `lock_running_state`, but also returns `None` if another thread holds the lock.
-    pub fn try_lock_running_state(&self) -> Option<(StateGuard<'_>, Now)> {
-        self.read_clock_if_running(self.state.try_lock()?)
-    }
-
-    /// It also stages the queued ticks, which precede whatever the caller does.
-    fn read_clock_if_running<'a>(
-        &self,
-        mut state: StateGuard<'a>,
-    ) -> Option<(StateGuard<'a>, Now)> {
-        let now = state.exit_result.is_none().then(|| self.clock.get_time())?;
-        self.ticks.return_regions(&mut state.core, now);
-        Some((state, now))
+    fn read_clock_if_running<'a>(&self, state: StateGuard<'a>) -> Option<(StateGuard<'a>, Now)> {
+        state
+            .exit_result
+            .is_none()
+            .then(|| (state, self.clock.get_time()))
     }
 
     /// A panic under the lock means that an invariant is broken, so the node must not continue.
@@ -362,10 +351,9 @@ impl Driver {
             let requests = submission(&state.core);
             state.submit_requests(now, requests);
         }
-        self.ticks.check_out_regions(&mut state.core, now);
         (self.network).deliver_inputs(&mut state.core, now, &mut state.input_buffer);
         state.core.process(now);
-        (self.network).collect_outputs(&mut state.core, now, self.ticks.get_next_timeout());
+        self.network.collect_outputs(&mut state.core, now);
         *self
             .publication
             .lock()

@@ -31,7 +31,6 @@ mod scheduler;
 mod submission_queue;
 mod successor;
 mod tick;
-mod tick_queue;
 mod token_hash;
 mod topology;
 mod transport;

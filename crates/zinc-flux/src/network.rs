@@ -115,9 +115,8 @@ impl Network {
         }
     }
 
-    /// Takes the packets and the timeout of `core` for `write_sockets`, which also sets the timer for
-    /// `deadline`.
-    pub fn collect_outputs(&self, core: &mut NodeCore, now: Now, deadline: Option<Duration>) {
+    /// Takes the packets and the timeout of `core` for `write_sockets`.
+    pub fn collect_outputs(&self, core: &mut NodeCore, now: Now) {
         let mut mailbox = lock_mutex(&self.mailbox);
         while let Some((peer_id, packet)) = core.poll_transmit() {
             let address = core.get_peer_address(peer_id);
@@ -134,8 +133,7 @@ impl Network {
             mailbox.removal_version = Some(core.get_cluster_view().get_access_version());
         }
         mailbox.frame_poll_interval = core.get_frame_poll_interval();
-        mailbox.processed_time = now.monotonic;
-        mailbox.core_deadline = core.get_next_timeout().into_iter().chain(deadline).min();
+        (mailbox.processed_time, mailbox.core_deadline) = (now.monotonic, core.get_next_timeout());
     }
 
     pub fn has_packets(&self) -> bool {

@@ -49,18 +49,13 @@ impl<T> NodeLock<T> {
 
     /// May overtake any waiting thread.
     pub fn lock(&self) -> NodeGuard<'_, T> {
-        if let Some(guard) = self.try_lock() {
-            return guard;
+        if let Ok(contents) = self.contents.try_lock() {
+            return NodeGuard::new(contents);
         }
         self.begun_wait_count.fetch_add(1, Ordering::Relaxed);
         let contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
         self.ended_wait_count.fetch_add(1, Ordering::Relaxed);
         NodeGuard::new(contents)
-    }
-
-    /// Returns `None` if the lock is held or poisoned.
-    pub fn try_lock(&self) -> Option<NodeGuard<'_, T>> {
-        self.contents.try_lock().ok().map(NodeGuard::new)
     }
 
     /// Returns once as many threads have acquired the lock as wait for it now. Call it without the lock.

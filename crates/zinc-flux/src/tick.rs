@@ -7,13 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use zinc_flux_cluster::{CommitId, RegionCheckout, RegionTick, Request, RequestResult, TickError};
+use zinc_flux_cluster::{CommitId, RegionTick, Request, RequestResult, TickError};
 use zinc_flux_ledger::{OpenTick, RegionId};
 
 use crate::NodeHandle;
-use crate::driver::Driver;
 use crate::handle::FlushMode;
-use crate::tick_queue::QueuedRegion;
 
 /// An I/O thread replicates a batch of at least this many ticks. It also handles the replies, so the
 /// replicas stay in one core's cache, which outweighs a wake-up (journal/io-cost.md).
@@ -56,17 +54,20 @@ impl Tick {
     ) -> Result<Self, TickError> {
         let source = node.get_driver().get_request_source();
         let has_requests = source.is_some_and(|source| source.submit_requests());
-        let checkout = check_out_region(node.get_driver(), region);
+        let (checkout, now) = node
+            .apply_input(FlushMode::Deferred, |state, now| {
+                (state.core.check_out_region(now, region), now)
+            })
+            .ok_or(TickError::NotLeader { region })?;
         if has_requests && checkout.is_err() {
             // No commit follows that would process them.
             node.get_driver().wake_io_thread();
         }
-        let (checkout, start_time) = checkout?;
-        let region_tick = Some(checkout.begin_tick());
+        let region_tick = Some(checkout?.begin_tick());
         Ok(Self {
             node: node.clone(),
             region,
-            start_time,
+            start_time: now.monotonic,
             batch,
             region_tick,
         })
@@ -95,15 +96,6 @@ impl Tick {
             .seal(cost);
         let is_batched = || self.batch.strong_count() > 0;
         let driver = self.node.get_driver();
-        if let Some(commit_id) = sealed_tick.get_early_commit_id() {
-            driver.ticks.push_sealed_tick(sealed_tick, cost);
-            // Checked afterwards: a batch that is still open now stages and flushes this tick.
-            if !is_batched() {
-                (self.node).apply_input(FlushMode::Immediate, |state, _| state.core.flush_ticks());
-            }
-            return Ok(commit_id);
-        }
-        driver.ticks.record_cost(cost);
         let (mut state, now) = driver.lock_running_state().ok_or(TickError::NotLeader {
             region: self.region,
         })?;
@@ -128,38 +120,6 @@ impl Tick {
             });
         }
     }
-}
-
-/// Returns the checkout of `region` and the monotonic time. It waits for the node's lock only if the
-/// region has not been checked out early.
-fn check_out_region(
-    driver: &Driver,
-    region: RegionId,
-) -> Result<(RegionCheckout, Duration), TickError> {
-    let is_announced = match driver.ticks.take_region(region) {
-        QueuedRegion::CheckedOut(checkout, needs_checkouts) => {
-            if needs_checkouts && let Some((mut state, now)) = driver.try_lock_running_state() {
-                driver.ticks.check_out_regions(&mut state.core, now);
-            }
-            return Ok((checkout, driver.clock.get_time().monotonic));
-        }
-        QueuedRegion::Announced => true,
-        QueuedRegion::Absent => false,
-    };
-    let (mut state, now) = (driver.lock_running_state()).ok_or(TickError::NotLeader { region })?;
-    // Another thread may have checked the region out meanwhile.
-    let take_late_checkout = |error| match driver.ticks.take_region(region) {
-        QueuedRegion::CheckedOut(checkout, _) => Ok(checkout),
-        _ => Err(error),
-    };
-    if is_announced {
-        let result = state.core.check_out_region_early(now, region);
-        let checkout = result.or_else(take_late_checkout);
-        driver.ticks.check_out_regions(&mut state.core, now);
-        return Ok((checkout?, driver.clock.get_time().monotonic));
-    }
-    let result = state.core.check_out_region(now, region);
-    Ok((result.or_else(take_late_checkout)?, now.monotonic))
 }
 
 impl Deref for Tick {
@@ -211,15 +171,6 @@ impl Batch {
                 .as_ref()
                 .map_or_else(Weak::new, Arc::downgrade),
         )
-    }
-
-    /// Names the regions that the host will tick next, in that order, instead of those of any earlier call.
-    ///
-    /// It is optional, and takes effect from 64 regions. The node then collects their input up to 6 ms
-    /// early, so that their ticks need not wait for it. A region that is not ticked after all is
-    /// released after 20 ms.
-    pub fn announce_ticks(&self, regions: &[RegionId]) {
-        self.node.get_driver().ticks.announce_regions(regions);
     }
 
     /// Like [`NodeHandle::submit_request`].

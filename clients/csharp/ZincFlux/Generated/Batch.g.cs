@@ -6,23 +6,6 @@ namespace ZincFlux;
 
 unsafe partial struct Batch
 {
-    /// <summary>Names the <c>regions</c> that the host will tick next, in that order. It is optional, and takes effect
-    /// from 64 regions, whose ticks then need not wait for the node.</summary>
-    public void AnnounceTicks(scoped ReadOnlySpan<uint> regions)
-    {
-        TryAnnounceTicks(regions).ThrowIfFailed();
-    }
-
-    /// <summary>Like <see cref="AnnounceTicks"/>, but returns the status instead of throwing it.</summary>
-    public Status TryAnnounceTicks(scoped ReadOnlySpan<uint> regions)
-    {
-        using var lease = _handle.Acquire();
-        fixed (uint* regionsPointer = regions)
-        {
-            return NativeMethods.zf_batch_announce_ticks(lease.Pointer, regionsPointer, (nuint)regions.Length);
-        }
-    }
-
     /// <summary>Credits the inbound transfers of <c>region</c> and opens its next tick. End the tick with
     /// <c>zf_tick_commit</c> or <c>zf_tick_roll_back</c>.</summary>
     public Tick BeginTick(uint region)

@@ -127,9 +127,6 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_batch_end(nint batch);
 
     [DllImport(LibraryName, ExactSpelling = true)]
-    internal static extern Status zf_batch_announce_ticks(nint batch, uint* regions, nuint regionCount);
-
-    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_batch_begin_tick(nint batch, uint region, nint* tick);
 
     [DllImport(LibraryName, ExactSpelling = true)]

@@ -168,8 +168,7 @@ impl TickThreads {
     /// Background threads may still be in their last tick on return.
     pub fn run_batch(&mut self, node: &NodeHandle, clock: RunClock) -> anyhow::Result<()> {
         let now = clock.get_time();
-        let due_regions = self.lock_frame_loop().list_due_regions(now);
-        let due_count = due_regions.len();
+        let due_count = self.lock_frame_loop().count_due_ticks(now);
         if due_count == 0 {
             return Ok(());
         }
@@ -178,7 +177,6 @@ impl TickThreads {
             clock,
             end_time: now + SchedulerOptions::default().max_batch_duration,
         });
-        job.batch.announce_ticks(&due_regions);
         let work = self.worker.tick_cost * due_count as u32;
         self.active_count = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize)
             .min(due_count)

@@ -37,18 +37,6 @@ impl NodeCore {
         self.regions.check_out_region(&mut self.context, region)
     }
 
-    /// Like [`check_out_region`](Self::check_out_region), for a tick that may be staged after its commit
-    /// has returned to the host. See [`SealedRegionTick::get_early_commit_id`].
-    pub fn check_out_region_early(
-        &mut self,
-        now: Now,
-        region: RegionId,
-    ) -> Result<RegionCheckout, TickError> {
-        self.context.set_time(now);
-        self.regions
-            .check_out_region_early(&mut self.context, region)
-    }
-
     /// Proposes `tick` without waiting for its commit. After an error the tick is discarded.
     pub fn commit_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
         let result = self.stage_tick(now, tick);
@@ -62,10 +50,7 @@ impl NodeCore {
     pub fn stage_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
         self.context.set_time(now);
         self.extend_shutdown();
-        match tick.get_early_commit_id() {
-            Some(id) => self.regions.stage_early_tick(&mut self.context, tick, id),
-            None => self.regions.stage_tick(&mut self.context, tick),
-        }
+        self.regions.stage_tick(&mut self.context, tick)
     }
 
     /// Makes the next `process` replicate every staged tick.

@@ -60,7 +60,6 @@ pub(super) struct CommitQueue {
     open_apply_cost: usize,
     records: VecDeque<ProposedRecord>,
     byte_count: usize,
-    last_index: Option<u64>,
 }
 
 impl CommitQueue {
@@ -72,17 +71,11 @@ impl CommitQueue {
             open_apply_cost: 0,
             records: VecDeque::new(),
             byte_count: 0,
-            last_index: None,
         }
     }
 
     pub fn count_records(&self) -> usize {
         self.records.len()
-    }
-
-    /// Returns the log index of the latest record of this term.
-    pub fn get_last_index(&self) -> Option<u64> {
-        self.last_index
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -124,7 +117,6 @@ impl CommitQueue {
             }
         };
         assert_eq!(id.term, self.term, "{group:?} proposed in another term");
-        self.last_index = Some(id.index);
         self.records.push_back(ProposedRecord {
             index: id.index,
             byte_count,

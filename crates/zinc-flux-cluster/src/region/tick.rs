@@ -14,7 +14,6 @@ use zinc_flux_ledger::{
 use super::commit_latency::smooth_duration;
 use super::tick_outcomes::TickStart;
 use crate::context::Context;
-use crate::event::CommitId;
 use crate::message::MAX_FAST_TICK_PERIOD;
 
 /// Each tick contributes this fraction, inverted, to the smoothed tick cost.
@@ -67,28 +66,15 @@ pub(super) struct Checkout {
     pub term: u64,
     pub tick: u64,
     pub start: TickStart,
-    /// The ID that the host gets before the tick is staged. Its index exceeds that of every earlier
-    /// record and does not exceed the tick's own, so the same commit resolves it.
-    pub early_commit_id: Option<CommitId>,
 }
 
 /// A region that is checked out of its node for a tick that has not begun.
 pub struct RegionCheckout {
-    pub(super) checkout: Checkout,
+    checkout: Checkout,
     leader: Box<RegionLeader>,
 }
 
 impl RegionCheckout {
-    /// Returns the region that is checked out.
-    pub fn get_region(&self) -> RegionId {
-        self.checkout.region
-    }
-
-    /// Returns the monotonic time of the checkout.
-    pub fn get_time(&self) -> Duration {
-        self.checkout.start.time
-    }
-
     /// Credits the inbound transfers. It needs no lock.
     pub fn begin_tick(self) -> RegionTick {
         RegionTick {
@@ -145,14 +131,6 @@ pub struct SealedRegionTick {
     pub(super) tick: Option<SealedTick>,
 }
 
-impl SealedRegionTick {
-    /// Returns the ID under which the node will report the tick's outcome, even if staging it fails.
-    /// Only a tick from `NodeCore::check_out_region_early` can have one.
-    pub fn get_early_commit_id(&self) -> Option<CommitId> {
-        (self.checkout.early_commit_id).filter(|_| self.tick.is_some())
-    }
-}
-
 /// Why a tick cannot begin or commit. The call had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
@@ -196,7 +174,6 @@ impl Checkouts {
             term,
             tick: leader.get_tick() + 1,
             start,
-            early_commit_id: None,
         };
         self.open.push_back(checkout);
         RegionCheckout { checkout, leader }

@@ -34,10 +34,6 @@ impl TickOutcomes {
         self.unresolved_commits.push_back(commit_id);
     }
 
-    pub fn remove_latest_commit(&mut self) {
-        self.unresolved_commits.pop_back();
-    }
-
     /// Returns since when a tick has continuously been without an outcome, if one is.
     pub fn get_unresolved_start(&self) -> Option<TickStart> {
         (!self.unresolved_commits.is_empty()).then_some(self.first_start)
@@ -64,7 +60,7 @@ impl TickOutcomes {
     }
 }
 
-pub(super) fn emit_outcome(context: &mut Context, commit_id: CommitId, outcome: CommitOutcome) {
+fn emit_outcome(context: &mut Context, commit_id: CommitId, outcome: CommitOutcome) {
     let event = HostEventKind::CommitResolved { commit_id, outcome };
     context.emit_event(commit_id.region, event);
 }

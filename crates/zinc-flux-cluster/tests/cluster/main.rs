@@ -9,7 +9,6 @@ mod cells;
 mod change_readers;
 mod commands;
 mod creation;
-mod early_ticks;
 mod failover;
 mod format_3;
 mod handover;

@@ -51,7 +51,6 @@ static ZfTick* begin_tick(const ZfNode* node, uint32_t region) {
   ZfBatch* batch = NULL;
   ZfTick* tick = NULL;
   CHECK_OK(zf_node_begin_batch(node, &batch));
-  CHECK_OK(zf_batch_announce_ticks(batch, &region, 1));
   CHECK_OK(zf_batch_begin_tick(batch, region, &tick));
   CHECK_FAILURE(zf_batch_begin_tick(batch, region, &tick), ALREADY_OPEN, "open tick");
   CHECK_FAILURE(zf_batch_begin_tick(batch, 9, &tick), NOT_LEADER, "region 9");

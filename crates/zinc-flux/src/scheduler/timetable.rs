@@ -129,14 +129,6 @@ impl Timetable {
         (self.queue.iter().copied()).find(|&(_, region)| permits_long_tick || !self.is_long(region))
     }
 
-    /// Returns the short ticks that are due, in the order of `take_due_tick`.
-    pub fn list_due_regions(&self, now: Duration) -> Vec<RegionId> {
-        let due_ticks = self.queue.iter().take_while(|&&(time, _)| time <= now);
-        (due_ticks.map(|&(_, region)| region))
-            .filter(|&region| !self.is_long(region))
-            .collect()
-    }
-
     pub fn is_long(&self, region: RegionId) -> bool {
         !self.short_regions.contains(&region)
     }

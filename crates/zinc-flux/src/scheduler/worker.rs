@@ -211,7 +211,6 @@ impl<K: Kernel> WorkerPool<K> {
             state.timetable.shift_frames(shift_s);
         }
         let mut now = self.node.get_time().monotonic;
-        (self.node.get_driver().ticks).announce_regions(&state.timetable.list_due_regions(now));
         let end_time = now.saturating_add(self.options.max_batch_duration);
         while now <= end_time
             && let Some(context) = state.timetable.take_due_tick(now)

@@ -1,6 +1,5 @@
 //! Tests nodes in one process, with real sockets, TLS and disks.
 
-mod announced_ticks;
 mod certificates;
 mod configuration;
 mod creation;

@@ -11,7 +11,7 @@ use zinc_flux_replication::{GroupEvent, LogId};
 use super::RegionHost;
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::event::{CommitId, CommitOutcome, HostEventKind};
+use crate::event::HostEventKind;
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
 use crate::region::account_cache::{TableKind, is_large_table};
 use crate::region::apply_jobs::ApplyJob;
@@ -19,8 +19,6 @@ use crate::region::background_job::{JobKind, RegionJob};
 use crate::region::failure::FailureHistory;
 use crate::region::replica::{OrderedInput, Replica};
 use crate::region::snapshot_jobs::SnapshotUse;
-use crate::region::tick::{RegionCheckout, SealedRegionTick, TickError};
-use crate::region::tick_outcomes::emit_outcome;
 use crate::request::ReplyTo;
 
 /// Beyond this many waiting inputs, a request is refused with `Overloaded`.
@@ -321,45 +319,5 @@ impl RegionHost {
             }
         }
         (!loans.is_empty()).then_some(ApplyJob { loans })
-    }
-
-    /// Like `check_out_region`, and predicts the commit's ID unless the term has no record yet.
-    pub fn check_out_region_early(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-    ) -> Result<RegionCheckout, TickError> {
-        let mut region_checkout = self.check_out_region(context, region)?;
-        let checkout = &mut region_checkout.checkout;
-        let leadership =
-            (self.replicas.get(region)).and_then(|replica| replica.leadership.as_ref());
-        let last_index = leadership.and_then(|leadership| leadership.commit_queue.get_last_index());
-        checkout.early_commit_id = last_index.map(|index| CommitId {
-            region,
-            term: checkout.term,
-            index: index + 1,
-        });
-        Ok(region_checkout)
-    }
-
-    /// Like `stage_tick`, for a tick whose outcome the host expects under `commit_id` in any case.
-    pub fn stage_early_tick(
-        &mut self,
-        context: &mut Context,
-        sealed: SealedRegionTick,
-        commit_id: CommitId,
-    ) -> Result<CommitId, TickError> {
-        let start = sealed.checkout.start;
-        let result = self.stage_tick(context, sealed);
-        if let Some(replica) = self.replicas.get_mut(commit_id.region) {
-            if result.is_ok() {
-                replica.tick_outcomes.remove_latest_commit();
-            }
-            // After a failure the term has no further record, so one of a later term discards this.
-            replica.tick_outcomes.push_commit(commit_id, start);
-        } else {
-            emit_outcome(context, commit_id, CommitOutcome::Discarded);
-        }
-        result.map(|_| commit_id)
     }
 }
