@@ -52,7 +52,7 @@ A replica whose backlog reaches 128 KiB lends its state to a thread (cluster `re
 | Option | Verdict |
 |---|---|
 | Apply on a clone, as large regions do | The first write copies the columns, which costs about as much as the backlog. Not built |
-| Move the state away, and make readers wait | A leader reads its state for every frame, and 20 places would need a waiting path. Not built |
+| Move the state away, and make readers wait | A leader reads its state for every frame, and each reader would need a waiting path. Not built |
 | Lend it, and let any access recall it after the current record (chosen) | Readers already tolerate a state that lacks a suffix of the backlog, so none changed |
 
 I expected recalls to defeat the jobs of leaders, which hold a third of the states. Only 6% of the applying stayed under the lock. A follower whose jobs lag by 2 MiB applies in slices, as before.
@@ -66,9 +66,9 @@ has no further wake-up or system call. A host thread still reads polled border c
 ## Failed: ticks that do not wait for the lock
 
 The commit "Check out announced ticks early" added `Batch::announce_ticks`, and "Remove early checkouts" reverts it. Whichever thread held the lock checked out the next 128 announced regions and staged the finished
-ticks, whose commit IDs were predicted. Tick threads then took the lock for a tenth of their ticks.
+ticks, whose commit IDs were predicted. Tick threads then took the lock for a tenth to a quarter of their ticks.
 
-| Idle host, million transfers/s | Without | With |
+| Idle host, million transfers/s; single runs of 6+4 s below the first row | Without | With |
 |---|---|---|
 | Four tick threads, three alternating runs | 14.8, 15.5, 14.1 | 13.9, 15.5, 14.1 |
 | Four, one further pair | 14.1 | 15.2 |
