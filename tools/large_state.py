@@ -8,6 +8,7 @@ and that of commands to up to eight of the large regions. It needs Linux.
 
 import argparse
 import base64
+import contextlib
 import http.client
 import json
 import os
@@ -25,6 +26,7 @@ SMALL_REGION_COUNT = 3
 STATE_BYTES = 1024
 TIMEOUT_S = 900
 STEP_NAMES = ("audit", "backup", "write", "move", "kill", "wipe", "replace", "restart")
+STEP_NAMES += ("first_use", "remove")
 
 
 def generate_key() -> str:
@@ -269,6 +271,31 @@ class Steps:
             count += body.count(b'"applied"')
         self.print_phase(f"{count / arguments.write_s:.0f} puts/s")
 
+    def run_first_use(self) -> None:
+        """Sends commands to random idle accounts, with no pack file in the page cache."""
+        arguments, directory = self._arguments, self._cluster.directory
+        account_count = arguments.region_count * arguments.accounts_per_region
+        numbers = (
+            20_000,
+            10,
+            account_count,
+            SMALL_REGION_COUNT,
+            arguments.region_count,
+        )
+        for kind in ("source", "transfer", "get", "put"):
+            for path in directory.glob("node-*/**/*.pack"):
+                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            command = [arguments.load_binary, str(directory / "cluster.json"), kind]
+            output = subprocess.check_output([*command, *map(str, numbers)], text=True)
+            self.print_phase(output.strip())
+
+    def run_remove(self) -> None:
+        """Removes the last large region. No later step may use its accounts."""
+        region = SMALL_REGION_COUNT + self._arguments.region_count - 1
+        command = ["region", "remove", str(region), "--into", str(region - 1)]
+        self.print_phase(f"removal in {self._cluster.run_cli(*command)}")
+
     def run_move(self) -> None:
         """Moves the replicas of a large region. It needs four or more nodes."""
         replicas = self._cluster.list_regions()[SMALL_REGION_COUNT]["replicas"]
@@ -330,6 +357,7 @@ def main() -> None:
     parser.add_argument("region_count", type=int)
     parser.add_argument("accounts_per_region", type=int)
     parser.add_argument("--binary", default="target/release/zinc-flux")
+    parser.add_argument("--load-binary", default="target/release/examples/account_load")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--http-port", type=int, default=14300)
     parser.add_argument("--active-accounts", type=int, default=150_000)

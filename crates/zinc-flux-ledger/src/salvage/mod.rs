@@ -220,6 +220,12 @@ pub fn reconcile_logs(input: SalvageInput) -> Result<SalvagedCut> {
     reconciler.balance_world(input.initial_totals.as_deref());
     let topology = build_topology(&reconciler.states);
     reconciler.end_lost_offers(&topology);
+    for (&region, state) in &mut reconciler.states {
+        (state.find_tail_accounts()).map_err(|error| ReconcileLogsError::InvalidLog {
+            region,
+            cause: error.to_string(),
+        })?;
+    }
 
     let states = reconciler.states.values();
     let reports = Vec::from_iter(states.map(|state| Some(state.build_cut_report())));

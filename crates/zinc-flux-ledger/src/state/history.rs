@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_blob::BlobError;
 
 use super::HistoryId;
-use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
+use crate::{AccountId, ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
 const MAX_SKIPPED_RANGE_COUNT: usize = 16;
@@ -89,6 +90,9 @@ pub(crate) struct History {
     /// discarded history may have used the later numbers for other commands. Stored separately.
     #[serde(skip)]
     pub tail_start: Option<HistoryPosition>,
+    /// If known, the only accounts with entries of that tail. Stored separately.
+    #[serde(skip)]
+    pub tail_accounts: Option<Vec<AccountId>>,
 }
 
 /// Gives each entry of `state` a version above `last_version`, the greatest that its key may have had
@@ -125,8 +129,29 @@ impl RegionState {
         });
     }
 
+    /// Finds the accounts that the next leader must renumber, so that no node reads the others from its
+    /// disk. No entry may change between this call and that leader.
+    pub fn find_tail_accounts(&mut self) -> Result<(), BlobError> {
+        if let Some(start) = self.history.tail_start {
+            self.history.tail_accounts = Some(self.scan_tail_accounts(start)?);
+        }
+        Ok(())
+    }
+
+    fn scan_tail_accounts(&self, start: HistoryPosition) -> Result<Vec<AccountId>, BlobError> {
+        let mut accounts = Vec::new();
+        for (id, account) in self.accounts.get_table().scan(..) {
+            let state = account.state.load_copy()?;
+            if (state.values()).any(|entry| entry.version > start.state_version) {
+                accounts.push(id);
+            }
+        }
+        Ok(accounts)
+    }
+
     /// Keeps the earlier position if a second recovery precedes the skip of the first.
     pub(super) fn set_tail_start(&mut self, position: HistoryPosition) {
+        self.history.tail_accounts = None;
         let start = self.history.tail_start.get_or_insert(position);
         start.sequence = start.sequence.min(position.sequence);
         start.state_version = start.state_version.min(position.state_version);
@@ -191,8 +216,12 @@ impl RegionState {
         self.command_count = self.command_count.saturating_add(tail_count);
 
         let version = self.accounts.state_version.saturating_add(1);
-        let states = (self.accounts.get_table().iter())
-            .map(|(&id, account)| (Some(id), &*account.state))
+        let accounts = self.history.tail_accounts.take().unwrap_or_else(|| {
+            (self.scan_tail_accounts(start))
+                .unwrap_or_else(|error| panic!("an account's state is unreadable: {error}"))
+        });
+        let states = (accounts.into_iter())
+            .filter_map(|id| Some((Some(id), &*self.accounts.get_account(id)?.state)))
             .chain([(None, self.accounts.get_application_state())]);
         let tail_entries: Vec<_> = states
             .flat_map(|(account, state)| state.iter().map(move |entry| (account, entry)))

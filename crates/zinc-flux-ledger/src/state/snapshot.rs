@@ -40,6 +40,7 @@ enum Section {
     CheckpointModeRevision(Option<u64>),
     /// The snapshot's blobs hold further accounts.
     PackedAccounts(BlobLayout),
+    TailAccounts(Vec<AccountId>),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -288,6 +289,9 @@ impl RegionState {
         if let Some(position) = self.history.tail_start {
             write_value(&Section::TailStart(position), &mut sections);
         }
+        if let Some(accounts) = self.history.tail_accounts.clone() {
+            write_value(&Section::TailAccounts(accounts), &mut sections);
+        }
         if self.checkpoint_mode_revision != Some(0) {
             let section = Section::CheckpointModeRevision(self.checkpoint_mode_revision);
             write_value(&section, &mut sections);
@@ -358,6 +362,7 @@ impl RegionState {
         while reader.get_version() > 2 && !reader.is_empty() {
             match reader.read_value()? {
                 Section::TailStart(position) => state.history.tail_start = Some(position),
+                Section::TailAccounts(accounts) => state.history.tail_accounts = Some(accounts),
                 Section::CheckpointModeRevision(revision) => {
                     state.checkpoint_mode_revision = revision
                 }

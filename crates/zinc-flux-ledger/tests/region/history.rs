@@ -156,6 +156,37 @@ fn a_recovery_renumbers_the_tail_that_it_commits() {
 }
 
 #[test]
+fn a_recovery_loads_only_the_accounts_that_its_tail_has_written() {
+    let mut region = World::create_pair().regions.swap_remove(0);
+    let idle_account = AccountId(PLAYER.0 + 1);
+    region.get_leader().add_claim(idle_account, false);
+    let put = Operation::Put {
+        account: Some(idle_account),
+        key: "map".to_owned(),
+        value: "forest".into(),
+        expected_version: None,
+    };
+    region.commit_command(&[put]).unwrap();
+    region.state.mark_tail_start();
+    write_entries(&mut region, 100..101);
+    let expected_state = recover_from(&region.state).state;
+
+    region.state.find_tail_accounts().unwrap();
+    region.state.get_account_pager().set_packing_threshold(1);
+    let state = RegionState::decode_with_blobs(&region.state.encode_with_blobs().unwrap());
+    let mut region = Region::new(state.unwrap(), LedgerConfig::default());
+    region.get_leader().continue_history(HistoryContext {
+        recovery_count: 1,
+        ..CONTEXT
+    });
+    region.commit_all();
+    let accounts = region.state.get_accounts();
+    assert!(!accounts[&idle_account].state.is_loaded());
+    assert!(accounts[&PLAYER].state["sword"].version > UNIX_TIME_MS * 1000);
+    assert_eq!(accounts, expected_state.get_accounts());
+}
+
+#[test]
 fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries() {
     let mut world = World::create_pair();
     world.regions[0].state.mark_tail_start();
