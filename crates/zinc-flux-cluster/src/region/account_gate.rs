@@ -29,6 +29,8 @@ use crate::request::ReplyTo;
 const MAX_PARKED_COST: usize = 32 << 20;
 /// What each missing account counts against that limit.
 const MISSING_ACCOUNT_COST: usize = 256;
+/// What the creation of an account costs a slice, besides its command.
+const CREATION_COST: usize = 2048;
 /// What each account of a page for the registry costs a slice.
 const LISTED_ACCOUNT_COST: usize = 64;
 /// One review takes the results of about this many accounts, and the next follows `REVIEW_INTERVAL` later.
@@ -84,6 +86,8 @@ pub(super) struct AccountGate {
     revoked_grants: BTreeMap<ShardId, LogId>,
     /// The accounts whose locations the leader holds for the latest released request.
     request_locations: Vec<AccountId>,
+    /// The IDs that the request has claimed.
+    request_grants: Vec<AccountId>,
 }
 
 /// Returns the accounts that `request` lacks, and whether some of its commands lack none.
@@ -134,15 +138,14 @@ impl AccountGate {
             &mut RegionLeader,
         ) -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
-        self.release_request(context.now.monotonic, leader)
-            .or_else(|| {
-                loop {
-                    let request = pop_request(context, leader)?;
-                    if let Some(request) = self.admit_request(context, leader, request) {
-                        return Some(request);
-                    }
+        self.release_request(context, leader).or_else(|| {
+            loop {
+                let request = pop_request(context, leader)?;
+                if let Some(request) = self.admit_request(context, leader, request) {
+                    return Some(request);
                 }
-            })
+            }
+        })
     }
 
     /// Returns `request` if it can run now. Otherwise it is parked or answered.
@@ -242,6 +245,7 @@ impl AccountGate {
             offer_deadline: offer_wait.map(|wait| now + wait),
             accounts: Default::default(),
             is_outdated: false,
+            granted_accounts: Vec::new(),
             search: SearchState::StartsAt(now),
         };
         (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
@@ -419,6 +423,9 @@ impl AccountGate {
                 leader.raise_creation_version(version);
                 if self.revoked_grants.get(&grant.shard) < Some(&grant.id) {
                     leader.add_claim(account, origin != SearchOrigin::Commands);
+                    if let Some(parked) = &mut parked {
+                        parked.granted_accounts.push(account);
+                    }
                 }
             } else if let Some(parked) = &mut parked
                 && resolution != Resolution::Resident
@@ -480,9 +487,10 @@ impl AccountGate {
     /// receiver thus delays transfers before its outbox refuses them.
     fn release_request(
         &mut self,
-        now: Duration,
+        context: &mut Context,
         leader: &mut RegionLeader,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        let now = context.now.monotonic;
         let get_deadline = |parked: &ParkedRequest| parked.start_time + MAX_SHORT_WAIT;
         let index = (self.released_requests.iter())
             .position(|parked| get_deadline(parked) <= now || parked.fits_outbox(leader));
@@ -491,6 +499,8 @@ impl AccountGate {
             return None;
         };
         self.parked_cost -= parked.cost;
+        (context.slices).charge_cost(parked.granted_accounts.len() * CREATION_COST);
+        self.request_grants = parked.granted_accounts;
         leader.set_committed_pointer_version(parked.committed_pointer_version);
         for (account, region) in parked.accounts.list_locations() {
             leader.set_account_location(account, region);
@@ -504,6 +514,11 @@ impl AccountGate {
         leader.set_committed_pointer_version(self.committed_pointer_version);
         for account in self.request_locations.drain(..) {
             leader.clear_account_location(account);
+        }
+        for account in std::mem::take(&mut self.request_grants) {
+            if leader.holds_account(account) {
+                leader.revoke_claim(account);
+            }
         }
     }
 

@@ -194,8 +194,8 @@ impl RegionLeader {
             claim_cursor,
             ..
         } = &mut self.registry_facts;
-        // Each call examines two claims, so that the used ones never outnumber the others for long.
-        for _ in 0..2 {
+        // Ticks leave their used claims behind, so each claim for a host examines two earlier ones.
+        for _ in 0..2 * usize::from(is_for_host) {
             let examined = claims
                 .range(AccountId(*claim_cursor)..)
                 .next()

@@ -130,6 +130,8 @@ pub(super) struct ParkedRequest {
     /// Whether a search has ended or an awaited account has arrived since `accounts` were listed.
     pub is_outdated: bool,
     pub search: SearchState,
+    /// The IDs that its searches have claimed.
+    pub granted_accounts: Vec<AccountId>,
 }
 
 impl ParkedRequest {

@@ -26,6 +26,8 @@ use crate::http::registry::Registry;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
+/// A leader executes a batch in one step, and creating an account takes ten times as long as a move.
+const MAX_SLOW_BATCH_LENGTH: usize = 144;
 const MAX_EVENT_COUNT: usize = 1024;
 /// Streams are checked for their timeout this often per `io_timeout_ms`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
@@ -267,7 +269,13 @@ fn create_requests(
         let leader = core.get_leader_hint(GroupId(batch.region));
         batch.is_forwarded = leader != Some(replies.server.node.get_config().node_id);
         let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
-        slow_batches.extend(batch.split_off_commands(&indexes));
+        // Removing the last commands first leaves the indexes of the others valid.
+        let (start, chunks) = (
+            slow_batches.len(),
+            indexes.chunks(MAX_SLOW_BATCH_LENGTH).rev(),
+        );
+        slow_batches.extend(chunks.filter_map(|chunk| batch.split_off_commands(chunk)));
+        slow_batches[start..].reverse();
     }
     (batches.into_iter().chain(slow_batches))
         .map(|batch| create_request(replies.clone(), batch, core.get_cluster_view().clone()))
