@@ -14,7 +14,7 @@ pub struct ShardStatus {
     /// The shard's replica group.
     #[serde(flatten)]
     pub group: GroupStatus,
-    /// Whether the shard has read every region. Until then its IDs cannot be created or looked up.
+    /// Whether the shard has read every region. Until then its IDs cannot be created or called absent.
     pub is_complete: bool,
     /// Some of the regions that have not answered the shard.
     pub silent_regions: Vec<u32>,

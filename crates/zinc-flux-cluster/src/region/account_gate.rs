@@ -193,7 +193,7 @@ impl AccountGate {
                     };
                     self.park_request(
                         context,
-                        leader.get_id(),
+                        leader,
                         (reply_to, request),
                         accounts,
                         wait,
@@ -223,7 +223,7 @@ impl AccountGate {
     fn park_request(
         &mut self,
         context: &mut Context,
-        region: RegionId,
+        leader: &RegionLeader,
         (reply_to, request): (ReplyTo, AnyRegionRequest),
         accounts: MissingAccounts,
         wait: Duration,
@@ -244,12 +244,13 @@ impl AccountGate {
             committed_pointer_version: self.committed_pointer_version,
             offer_deadline: offer_wait.map(|wait| now + wait),
             accounts: Default::default(),
+            closure_version: leader.get_closure_version(),
             is_outdated: false,
             granted_accounts: Vec::new(),
             search: SearchState::StartsAt(now),
         };
         (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
-        self.advance_search(context, region, &mut parked);
+        self.advance_search(context, leader.get_id(), &mut parked);
         self.parked_cost += parked.cost;
         self.parked_requests.push(parked);
     }
@@ -439,7 +440,7 @@ impl AccountGate {
         }
         if let Some(parked) = parked {
             parked.search = SearchState::StartsAt(now + RETRY_DELAY);
-            parked.is_outdated = true;
+            parked.is_outdated |= parked.accounts.list_unresolved().next().is_some();
         }
         self.schedule_review(now);
     }
@@ -458,8 +459,10 @@ impl AccountGate {
             };
             if std::mem::take(&mut parked.is_outdated)
                 || parked.offer_deadline.is_some()
+                || parked.closure_version != leader.get_closure_version()
                 || parked.accounts.list_accounts().any(is_stale)
             {
+                parked.closure_version = leader.get_closure_version();
                 let (accounts, _) = list_missing_accounts(leader, &parked.request);
                 (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
             }

@@ -31,7 +31,7 @@ pub struct MissingAccount {
 
 impl Operation {
     /// Iterates over the accounts that the operation names, each with whether it would be created.
-    fn list_accounts(&self) -> impl Iterator<Item = (AccountId, bool)> + Clone {
+    fn list_accounts(&self) -> impl DoubleEndedIterator<Item = (AccountId, bool)> + Clone {
         let select_account = |location| match location {
             Location::Account(account) => Some(account),
             Location::Cell(_) => None,
@@ -83,8 +83,12 @@ impl Command {
 impl RegionState {
     /// Returns whether the region holds every account that `command` names.
     pub fn holds_accounts(&self, command: &Command) -> bool {
-        (command.operations.iter().flat_map(Operation::list_accounts))
-            .all(|(account, _)| self.accounts.get_table().prefetch_account(account))
+        // A recipient comes last, and is the likeliest to be missing.
+        (command
+            .operations
+            .iter()
+            .flat_map(|operation| operation.list_accounts().rev()))
+        .all(|(account, _)| self.accounts.get_table().prefetch_account(account))
     }
 
     /// Returns whether `command` accepts an offer that has not reached its resident account.
@@ -110,6 +114,12 @@ impl RegionLeader {
     /// Returns whether the region holds `account`, uncommitted changes included.
     pub fn holds_account(&self, account: AccountId) -> bool {
         self.logged.accounts.holds_account(account)
+    }
+
+    /// Returns a number that changes before a waiting command can lack a further account. A carry does
+    /// not count, because its forwarding record answers the commands that arrived before it.
+    pub fn get_closure_version(&self) -> u64 {
+        self.logged.accounts.get_closure_count() + self.registry_facts.revocation_count
     }
 
     /// Returns the number of accounts, uncommitted changes included.
@@ -192,6 +202,7 @@ impl RegionLeader {
         let RegistryFacts {
             claims,
             claim_cursor,
+            revocation_count,
             ..
         } = &mut self.registry_facts;
         // Ticks leave their used claims behind, so each claim for a host examines two earlier ones.
@@ -206,6 +217,7 @@ impl RegionLeader {
             }
         }
         if claims.len() >= 2 * MAX_CLAIM_COUNT {
+            *revocation_count += 1;
             claims.retain(|account, _| !self.logged.accounts.holds_account(*account));
             while claims.len() > MAX_CLAIM_COUNT {
                 claims.pop_first();
@@ -236,11 +248,13 @@ impl RegionLeader {
     /// Removes the claim of `account`.
     pub fn revoke_claim(&mut self, account: AccountId) {
         self.registry_facts.claims.remove(&account);
+        self.registry_facts.revocation_count += 1;
     }
 
     /// Removes the claims that `is_selected` accepts.
     pub fn revoke_claims(&mut self, is_selected: impl Fn(AccountId) -> bool) {
         (self.registry_facts.claims).retain(|&account, _| !is_selected(account));
+        self.registry_facts.revocation_count += 1;
     }
 
     /// Makes commands that lack `account` name `region`, or with `None` report that it does not exist.

@@ -178,6 +178,8 @@ pub(crate) struct AccountStore {
     entry_bytes: usize,
     /// The number of non-zero balances.
     balance_count: usize,
+    /// The closures since the store was loaded, reverted ones included.
+    closure_count: u64,
 }
 
 impl AccountStore {
@@ -199,6 +201,7 @@ impl AccountStore {
             state_bytes: 0,
             entry_bytes: 0,
             balance_count: 0,
+            closure_count: 0,
         }
     }
 
@@ -287,6 +290,10 @@ impl AccountStore {
         }
     }
 
+    pub fn get_closure_count(&self) -> u64 {
+        self.closure_count
+    }
+
     pub fn get_balance_count(&self) -> usize {
         self.balance_count
     }
@@ -362,6 +369,7 @@ impl AccountStore {
         }
         let closure = AccountPointer::for_closure(self.get_pointer_version().saturating_add(1));
         let undo = self.move_account(account, None, Some(closure));
+        self.closure_count += 1;
         self.state_version = self.state_version.saturating_add(1);
         Ok(undo)
     }

@@ -127,7 +127,9 @@ pub(super) struct ParkedRequest {
     /// Until when the request waits for an offer that it accepts.
     pub offer_deadline: Option<Duration>,
     pub accounts: AwaitedAccounts,
-    /// Whether a search has ended or an awaited account has arrived since `accounts` were listed.
+    /// The leader's closure version when `accounts` were listed.
+    pub closure_version: u64,
+    /// Whether an awaited account has arrived, or a search has left one unresolved, since then.
     pub is_outdated: bool,
     pub search: SearchState,
     /// The IDs that its searches have claimed.

@@ -89,3 +89,34 @@ fn a_payment_that_overflows_returns_and_the_others_of_its_batch_arrive() {
     );
     cluster.assert_balanced(4);
 }
+
+#[test]
+fn a_payer_that_closes_or_leaves_during_the_search_gets_a_final_refusal() {
+    let (account, to_region) = (AccountId(7), RegionId(4));
+    for (departure, expected) in [
+        (
+            Operation::CloseAccount { account },
+            Refusal::AccountNotFound { account },
+        ),
+        (
+            build_carry(account, 4),
+            Refusal::AccountMoved { account, to_region },
+        ),
+    ] {
+        let mut cluster = start_with_recipients(1);
+        cluster.apply_command(0, [build_put(account, "sword", 1)]);
+        cluster.delay_packets(8, 0, 100);
+        let transfer = Operation::Transfer {
+            account,
+            to_account: AccountId(FIRST_RECIPIENT),
+            assets: select_assets(0, &["sword"]),
+        };
+        let request = RegionRequest::ExecuteCommands(vec![cluster.build_command(1, transfer)]);
+        let id = cluster.submit_request(0, Request::Region(RegionId(0), request));
+        cluster.run_for(Duration::from_millis(10));
+        cluster.apply_command(0, [departure]);
+        let response = expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Region);
+        let result = expect_variant!(response, RegionResponse::Commands).remove(0);
+        assert_eq!(result.map(to_refusal), Ok(Some(expected)));
+    }
+}

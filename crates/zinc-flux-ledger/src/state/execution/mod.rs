@@ -33,6 +33,8 @@ pub(crate) struct RegistryFacts {
     pub claims: BTreeMap<AccountId, Option<u64>>,
     /// The ID from which the search for used claims continues.
     pub claim_cursor: u64,
+    /// It increases whenever claims are removed.
+    pub revocation_count: u64,
     /// The least state version with which it may create them.
     pub min_creation_version: u64,
     /// By missing account, its region, or `None` if it does not exist.
