@@ -184,10 +184,12 @@ class TradingClient(AccountClient):
         self._send_assets(
             seller, buyer, index, type="offer", offer=offer, timeout_s=timeout_s, **terms
         )
-        accept = {"type": "accept_offer", "account": buyer, "from_account": seller, "offer": offer}
-        accept |= terms | {"give_entries": {f"item-{index}": {"value": encode_item(seller, index)}}}
-        other_entries = {"give_entries": {f"item-{index}": {"value": ""}}}
-        other_terms = accept | self._rng.choice(({"give": {}}, {"take": {}}, other_entries))
+        accept: JsonObject = {"type": "accept_offer", "account": buyer, "from_account": seller}
+        entries = {f"item-{index}": {"value": encode_item(seller, index)}}
+        accept |= {"offer": offer, **terms, "give_entries": entries}
+        other_entries = {key: {"value": ""} for key in entries}
+        changes: list[JsonObject] = [{"give": {}}, {"take": {}}, {"give_entries": other_entries}]
+        other_terms = accept | self._rng.choice(changes)
         cancel = {"type": "cancel_offer", "account": seller, "offer": offer}
         if timeout_s == 1:
             time.sleep(self._rng.uniform(0.8, 1.1))
