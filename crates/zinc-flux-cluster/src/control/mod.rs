@@ -312,6 +312,7 @@ impl Control {
                     reply_to,
                     node,
                     is_dry_run: true,
+                    start_time: context.now.monotonic,
                     permits_pause: true,
                 };
                 self.begin_restart_check(context, intent)
@@ -324,6 +325,7 @@ impl Control {
                     reply_to,
                     node,
                     is_dry_run: false,
+                    start_time: context.now.monotonic,
                     permits_pause,
                 };
                 self.begin_restart_check(context, intent)

@@ -30,6 +30,8 @@ pub(super) struct RestartIntent {
     pub node: NodeId,
     pub is_dry_run: bool,
     pub permits_pause: bool,
+    /// When the check began.
+    pub start_time: Duration,
 }
 
 /// A check that has found no blocker so far.
@@ -118,6 +120,15 @@ pub(super) fn finish_reservation(
             RESERVATION_DURATION.saturating_sub(age).as_secs() + 1
         )
     }));
+    // A second attempt of the caller may have passed, and nobody would restart the node again.
+    let RestartIntent {
+        node, start_time, ..
+    } = pending.intent;
+    if let Some(&PeerResponse::Reservations { uptime, .. }) = broadcast.responses.get(&node)
+        && start_time + uptime < context.now.monotonic
+    {
+        blockers.push(format!("node {node} has restarted during the check"));
+    }
     if !broadcast.silent_nodes.is_empty() {
         blockers.push(format!(
             "nodes {} did not list their reservations within {EXCHANGE_TIMEOUT:?}",
