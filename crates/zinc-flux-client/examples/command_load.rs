@@ -2,8 +2,8 @@
 //!
 //! Usage: `command_load CLUSTER_FILE [DURATION_S] [CONCURRENCY] [ACCOUNT_COUNT] [THREAD_COUNT] [MODE]`
 //!
-//! Region 0 needs the quantity `ore` in its first 4,096 cells. Each thread has its own client.
-//! `MODE` is `single` (the default), with a task for each concurrent command, `batch` or `pipeline`.
+//! Region 0 needs the quantity `ore` in its first 4,096 cells. The threads share one client and one
+//! runtime. `MODE` is `single` (the default), with a task for each concurrent command, `batch` or `pipeline`.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -126,26 +126,22 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (account_count, thread_count) = (parse_next(24_000)?, parse_next(1)?);
     let mode = arguments.next().unwrap_or_else(|| "single".to_owned());
     let start_time = Instant::now();
-    let mut threads = Vec::new();
-    for _ in 0..thread_count {
-        let load = Load {
-            client: Client::new(ClientConfig::from(&cluster_file))?,
-            account_count,
-            end_time: start_time + Duration::from_secs(duration_s),
-        };
-        let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
-        let (mode, task_count) = (mode.clone(), (concurrency / thread_count) as usize);
-        threads.push(std::thread::spawn(move || {
-            runtime.block_on(load.run_tasks(&mode, task_count))
-        }));
-    }
+    let load = Load {
+        client: Client::new(ClientConfig::from(&cluster_file))?,
+        account_count,
+        end_time: start_time + Duration::from_secs(duration_s),
+    };
+    let mut builder = match thread_count {
+        0 | 1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
+    };
+    builder.worker_threads(thread_count.max(1) as usize);
+    let runtime = builder.enable_all().build()?;
     let (mut command_count, mut latencies) = (0, Vec::new());
-    for thread in threads {
-        for result in thread.join().map_err(|_| "a thread has panicked")?? {
-            let (task_command_count, task_latencies) = result?;
-            command_count += task_command_count;
-            latencies.extend(task_latencies);
-        }
+    for result in runtime.block_on(load.run_tasks(&mode, concurrency as usize))? {
+        let (task_command_count, task_latencies) = result?;
+        command_count += task_command_count;
+        latencies.extend(task_latencies);
     }
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
     latencies.sort_unstable();
