@@ -2,7 +2,6 @@
 
 use std::time::UNIX_EPOCH;
 
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
@@ -10,6 +9,7 @@ use zinc_flux_ledger::KeySequence;
 
 use crate::error::{create_region_error, create_unknown_outcome};
 use crate::pending::EncodedCommand;
+use crate::thread_shards::{ThreadShards, get_shard_index};
 use crate::{Client, ClientError};
 
 /// Returns a new idempotency key, dated by the system clock.
@@ -17,15 +17,16 @@ pub fn generate_command_key() -> CommandKey {
     CommandKey(uuid::Uuid::now_v7().as_u128())
 }
 
-/// The consecutive keys of each region.
-pub(crate) type KeySequences = Mutex<FxHashMap<u32, KeySequence>>;
+/// The consecutive keys of each region. A thread's commands are sent in groups, so each thread has
+/// keys of its own.
+pub(crate) type KeySequences = ThreadShards<FxHashMap<u32, KeySequence>>;
 
 impl Client {
     /// Like [`generate_command_key`], for a command to `region`. These keys are consecutive, which
     /// makes them cheaper to generate, to look up and to store.
     pub fn generate_key(&self, region: u32) -> CommandKey {
         let unix_time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let mut keys = self.keys.lock();
+        let mut keys = self.keys.get_shard(get_shard_index()).lock();
         (keys.entry(region).or_default())
             .generate_key(unix_time_ms, || uuid::Uuid::new_v4().as_u128())
     }

@@ -24,6 +24,7 @@ mod serial_map;
 mod status;
 mod submissions;
 mod submitter;
+mod thread_shards;
 mod topology;
 mod transport;
 mod window;

@@ -3,6 +3,9 @@
 //! Invariant: a client has at most twice `max_count` unanswered commands, and only regions with few
 //! of them can exceed `max_count`. A stalled or overloaded region thus blocks no other. A command
 //! stops counting before its caller gets the outcome.
+//!
+//! Far below the limit, a thread gets credit for further commands, which it queues in a shard of its
+//! own. A shard has credit only while the dispatcher is due to run, and loses it before any refusal.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,18 +17,30 @@ use rustc_hash::FxHashMap;
 use crate::completion::Completion;
 use crate::error::ClientError;
 use crate::pending::{FinishedCommand, PendingCommand};
+use crate::thread_shards::{ThreadShards, get_shard_index};
 
 /// Beyond the limit, a region may still hold the limit divided by this.
 const RESERVE_DIVISOR: u64 = 64;
+const SHARD_CREDIT: u64 = 256;
 const PREFETCH_DISTANCE: usize = 8;
 const NO_REGION: u64 = u64::MAX;
 
 #[derive(Default)]
+struct Shard {
+    commands: Vec<PendingCommand>,
+    /// The number of further commands that it takes.
+    credit: u64,
+}
+
+#[derive(Default)]
 struct State {
     commands: Vec<PendingCommand>,
-    /// The numbers of unanswered commands, which include `commands`.
+    /// The numbers of unanswered commands, which include `commands`. The total also includes the
+    /// commands and the credit of the shards.
     total_count: u64,
     counts_by_region: FxHashMap<u32, u64>,
+    /// The indexes of the shards with commands or credit.
+    open_shards: Vec<usize>,
     has_receiver: bool,
     is_sender_dropped: bool,
     receiver_waker: Option<Waker>,
@@ -34,9 +49,33 @@ struct State {
 struct Queue {
     max_count: u64,
     state: Mutex<State>,
+    /// No thread waits for `state` while it holds a shard.
+    shards: ThreadShards<Shard>,
     /// The region that was last refused, until a command ends. It changes only under the lock, and
     /// lets refusals skip the lock, on which they would stall the dispatcher.
     refused_region: AtomicU64,
+}
+
+impl Queue {
+    /// Moves the commands of the open shards with an index that `is_selected` to `state`, and revokes their credit.
+    fn close_shards(&self, state: &mut State, is_selected: impl Fn(usize) -> bool) {
+        for index in state
+            .open_shards
+            .extract_if(.., |index| is_selected(*index))
+        {
+            let mut shard = self.shards.get_shard(index).lock();
+            state.total_count -= std::mem::take(&mut shard.credit);
+            for run in
+                (shard.commands).chunk_by(|left, right| left.get_region() == right.get_region())
+            {
+                *state
+                    .counts_by_region
+                    .entry(run[0].get_region())
+                    .or_default() += run.len() as u64;
+            }
+            state.commands.append(&mut shard.commands);
+        }
+    }
 }
 
 pub(crate) struct SubmissionSender(Arc<Queue>);
@@ -49,6 +88,7 @@ impl SubmissionSender {
         Self(Arc::new(Queue {
             max_count: max_count.into(),
             state: Mutex::default(),
+            shards: ThreadShards::default(),
             refused_region: AtomicU64::new(NO_REGION),
         }))
     }
@@ -66,8 +106,18 @@ impl SubmissionSender {
         region: u32,
         create_command: impl FnOnce() -> PendingCommand,
     ) -> Result<Option<SubmissionReceiver>, ClientError> {
+        let shard_index = get_shard_index();
+        let mut shard = self.0.shards.get_shard(shard_index).lock();
+        if shard.credit > 0 {
+            shard.credit -= 1;
+            shard.commands.push(create_command());
+            return Ok(None);
+        }
+        drop(shard);
         let (max_count, mut guard) = (self.0.max_count, self.0.state.lock());
         let state = &mut *guard;
+        let is_near_limit = state.total_count + SHARD_CREDIT > max_count / 2;
+        (self.0).close_shards(state, |index| is_near_limit || index == shard_index);
         let region_count = state.counts_by_region.entry(region).or_default();
         if state.total_count >= max_count
             && (*region_count >= max_count / RESERVE_DIVISOR || state.total_count >= 2 * max_count)
@@ -78,6 +128,11 @@ impl SubmissionSender {
         *region_count += 1;
         state.total_count += 1;
         state.commands.push(create_command());
+        if !is_near_limit {
+            state.total_count += SHARD_CREDIT;
+            state.open_shards.push(shard_index);
+            self.0.shards.get_shard(shard_index).lock().credit = SHARD_CREDIT;
+        }
         let had_receiver = std::mem::replace(&mut state.has_receiver, true);
         if let Some(waker) = state.receiver_waker.take() {
             drop(guard);
@@ -111,6 +166,7 @@ impl SubmissionReceiver {
             state.receiver_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
+        self.0.close_shards(&mut state, |_| true);
         std::mem::swap(&mut state.commands, commands);
         Poll::Ready(!state.is_sender_dropped)
     }
@@ -149,6 +205,7 @@ impl Drop for SubmissionReceiver {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         (self.0.refused_region).store(NO_REGION, Ordering::Relaxed);
+        self.0.close_shards(&mut state, |_| true);
         // Dropping its commands wakes their callers, which must not happen under the lock.
         let _old_state = std::mem::take(&mut *state);
         drop(state);
@@ -176,6 +233,31 @@ mod tests {
         .unwrap();
         let completion = SingleOutcome::default().create_completion();
         sender.push_command(region, || PendingCommand::new(command, true, completion))
+    }
+
+    #[test]
+    fn concurrent_threads_get_exactly_the_limit() {
+        const MAX_COUNT: usize = 10_000;
+        let sender = SubmissionSender::new(MAX_COUNT as u32);
+        let receiver = push_command(&sender, 0).unwrap().unwrap();
+        let push_until_full = || {
+            (0..)
+                .take_while(|_| push_command(&sender, 0).is_ok())
+                .count()
+        };
+        let (mut commands, context) = (Vec::new(), Context::from_waker(Waker::noop()));
+        // The credit of this thread stays unused in the first round.
+        for expected_count in [MAX_COUNT - 1, MAX_COUNT] {
+            let count: usize = std::thread::scope(|scope| {
+                let threads = [(); 40].map(|()| scope.spawn(push_until_full));
+                threads.map(|thread| thread.join().unwrap()).iter().sum()
+            });
+            assert_eq!(count, expected_count);
+            assert!(receiver.poll_commands(&context, &mut commands).is_ready());
+            assert_eq!(commands.len(), MAX_COUNT);
+            let failures = commands.drain(..).map(PendingCommand::finish_with_failure);
+            receiver.finish_commands(&mut failures.collect());
+        }
     }
 
     #[test]
