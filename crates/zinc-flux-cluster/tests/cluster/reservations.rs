@@ -144,9 +144,13 @@ fn reservations_work_without_the_directory() {
 #[test]
 fn check_that_outlasts_the_restart_does_not_reserve_the_next_process() {
     let mut cluster = start_healthy_world(3, 1);
-    cluster.kill_process(2);
+    // The partners report before the restart, and node 2 after it.
+    (cluster.nodes[0].peer_delays).insert(2, Duration::from_millis(150));
     let id = cluster.submit_request(0, build_request(2));
-    cluster.run_for(Duration::from_millis(10));
+    cluster.run_step();
+    cluster.nodes[0].peer_delays.clear();
+    cluster.run_for(Duration::from_millis(5));
+    cluster.kill_process(2);
     cluster.start_node(2);
     assert!(!is_approval(cluster.wait_for_response(id)));
     cluster.wait_until(3, |cluster| reserve_restart(cluster, 1));
