@@ -53,6 +53,7 @@ pub(crate) struct CommandTraffic {
     /// When parcels last committed, and when they would have at exactly one commit per interval.
     parcel_time: Duration,
     paced_parcel_time: Duration,
+    wake_time: Duration,
 }
 
 impl CommandTraffic {
@@ -117,12 +118,24 @@ impl CommandTraffic {
         if now != self.parcel_time {
             let earliest_time = self.paced_parcel_time.saturating_sub(MAX_PARCEL_LEAD);
             if now < earliest_time {
+                self.request_wake(now, earliest_time);
                 return Some(earliest_time);
             }
             self.parcel_time = now;
             self.paced_parcel_time = self.paced_parcel_time.max(now) + PARCEL_INTERVAL;
         }
         None
+    }
+
+    /// Makes the node run at `time`. The timers of replicas are too coarse for midpoints and parcels.
+    pub fn request_wake(&mut self, now: Duration, time: Duration) {
+        if time > now && (self.wake_time <= now || time < self.wake_time) {
+            self.wake_time = time;
+        }
+    }
+
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        Some(self.wake_time).filter(|&time| time > now)
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {

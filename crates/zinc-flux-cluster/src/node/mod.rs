@@ -235,6 +235,7 @@ impl NodeCore {
             self.context.outbound_requests.get_next_timeout(),
             self.context.relay.get_next_timeout(),
             self.context.slices.get_next_timeout(),
+            (self.context.command_traffic).get_next_timeout(self.context.now.monotonic),
             self.regions.get_next_timeout(),
             self.regions.frame_clock.get_next_timeout(),
             self.regions.delay_meters.get_next_timeout(),

@@ -81,6 +81,9 @@ impl OpenWrites {
             if midpoint_deadline.is_none() && is_distant {
                 return RecordAction::Propose(Replication::stage_entry);
             }
+            if let Some(time) = midpoint_deadline.filter(|_| may_wait) {
+                context.command_traffic.request_wake(now, time);
+            }
             let imminent_time = tick_time.filter(|&time| is_imminent(context, time));
             midpoint_deadline.or(imminent_time.map(|time| time + MAX_TICK_LATENESS))
         };

@@ -148,6 +148,29 @@ fn only_overlapping_commands_share_the_records_of_fast_ticks() {
 }
 
 #[test]
+fn no_command_of_a_busy_node_waits_for_more_than_half_a_frame() {
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    let mut latencies_ms = Vec::new();
+    for delay_ms in 0..34 {
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let commands = (0..4).map(|bits| cluster.build_command(bits, mine_ore(1)));
+        let (request, start) = (
+            RegionRequest::ExecuteCommands(commands.collect()),
+            cluster.time,
+        );
+        cluster.execute_region_request(REGION_0, request).unwrap();
+        latencies_ms.push((cluster.time - start).as_millis());
+    }
+    // A commit takes 6 ms through the gateway. The first command also creates the account.
+    assert!(
+        latencies_ms[1..]
+            .iter()
+            .all(|&latency_ms| latency_ms <= 6 + 9),
+        "{latencies_ms:?}"
+    );
+}
+
+#[test]
 fn full_queue_refuses_commands_without_executing_them() {
     let mut cluster = TestCluster::with_world(3, 1, 0.1);
     let submit_batch = |batch_index: usize| {

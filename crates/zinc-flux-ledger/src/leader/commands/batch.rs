@@ -80,6 +80,8 @@ impl RegionLeader {
                 .map(|(index, _)| index)
                 .last();
         }
+        // A batch that has waited for an account finds the others no longer cached.
+        batch.prefetch_accounts(self.logged.get_accounts());
         for &(quantity, cell) in batch.get_flat_cells() {
             self.fields.prefetch_cell(quantity.0.into(), cell);
         }
