@@ -13,9 +13,11 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -23,7 +25,6 @@ from pathlib import Path
 from typing import Any
 
 SMALL_REGION_COUNT = 3
-STATE_BYTES = 1024
 TIMEOUT_S = 900
 STEP_NAMES = ("audit", "backup", "write", "move", "kill", "wipe", "replace", "restart")
 STEP_NAMES += ("first_use", "remove")
@@ -47,7 +48,9 @@ def measure_wait(is_done: Callable[[], bool]) -> str:
     raise TimeoutError(f"the condition is false after {TIMEOUT_S} s")
 
 
-def write_import(path: Path, region_count: int, account_count: int) -> None:
+def write_import(
+    path: Path, region_count: int, account_count: int, state_bytes: int
+) -> None:
     """Gives each account six balances and its own random state, which no store can deduplicate."""
     total_count = SMALL_REGION_COUNT + region_count
     records: list[dict[str, Any]] = [{"world": {"name": "large"}}]
@@ -64,7 +67,7 @@ def write_import(path: Path, region_count: int, account_count: int) -> None:
             balances = ",".join(
                 f'"q{index}":{1 + account * 7 % 9973 + index}' for index in range(6)
             )
-            value = os.urandom(STATE_BYTES // 2).hex()
+            value = os.urandom(state_bytes // 2).hex()
             file.write(
                 f'{{"account":{{"id":{account},"region":{region},"balances":{{{balances}}}}}}}\n'
                 f'{{"state":{{"account":{account},"key":"profile","value":"{value}"}}}}\n'
@@ -78,6 +81,7 @@ class Cluster:
         self.arguments, self.directory = arguments, arguments.directory / "cluster"
         self.children: list[subprocess.Popen[bytes]] = []
         self.nodes: list[dict[str, Any]] = []
+        self._hold_counts: dict[tuple[int, str], int] = {}
         options = [f"--nodes={arguments.nodes}", f"--http-port={arguments.http_port}"]
         options += [f"--import={import_path}", f"--data-dir={self.directory}"]
         self.supervisor = self._spawn_process([arguments.binary, "up", *options])
@@ -166,6 +170,22 @@ class Cluster:
             sizes.append(f"{int(fields['VmRSS:']) >> 10}/{int(fields['VmHWM:']) >> 10}")
         return f"MiB now/peak {' '.join(sizes)}"
 
+    def take_longest_lock_hold(self) -> str:
+        """Returns the upper bound of the longest hold of a node's lock since the last call."""
+        bound_s = 0.0
+        for index, node in enumerate(self.nodes):
+            if "pid" not in node:
+                continue
+            text = self.send_request(self.connect(index), "/metrics")[1].decode()
+            buckets = re.findall(r'lock_hold_seconds_bucket\{le="(.+)"\} (\d+)', text)
+            previous_total = 0
+            for bound, total in buckets:
+                key, count = (node["pid"], bound), int(total) - previous_total
+                if count > self._hold_counts.get(key, 0):
+                    bound_s = max(bound_s, float(bound))
+                self._hold_counts[key], previous_total = count, int(total)
+        return f"lock < {bound_s * 1000:g} ms"
+
     def stop_processes(self) -> None:
         """Ends every process. The supervisor ends the nodes that it has started."""
         for child in self.children:
@@ -224,7 +244,7 @@ class Steps:
         """Prints the latencies and the memory since the last phase."""
         time.sleep(1)
         small, large = (probe.take_summary() for probe in self._probes)
-        memory = self._cluster.describe_memory()
+        memory = f"{self._cluster.take_longest_lock_hold()}; {self._cluster.describe_memory()}"
         print(f"{description}: small {small}; large {large}; {memory}", flush=True)
 
     def run_audit(self) -> None:
@@ -254,7 +274,7 @@ class Steps:
         while time.monotonic() < end_time:
             commands = []
             for account in random.choices(accounts, k=100):
-                value = base64.b64encode(os.urandom(STATE_BYTES)).decode()
+                value = base64.b64encode(os.urandom(arguments.state_bytes)).decode()
                 put = {
                     "type": "put",
                     "account": str(account),
@@ -358,6 +378,7 @@ def main() -> None:
     parser.add_argument("accounts_per_region", type=int)
     parser.add_argument("--binary", default="target/release/zinc-flux")
     parser.add_argument("--load-binary", default="target/release/examples/account_load")
+    parser.add_argument("--state-bytes", type=int, default=1024)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--http-port", type=int, default=14300)
     parser.add_argument("--active-accounts", type=int, default=150_000)
@@ -366,10 +387,14 @@ def main() -> None:
     default_steps = ["audit", "backup", "write", "kill", "wipe", "restart"]
     parser.add_argument("--steps", nargs="+", choices=STEP_NAMES, default=default_steps)
     arguments = parser.parse_args()
+    # The probes must not wait for another thread of this process.
+    sys.setswitchinterval(0.0002)
     arguments.directory.mkdir(parents=True)
     import_path = arguments.directory / "world.jsonl"
     account_count = arguments.region_count * arguments.accounts_per_region
-    write_import(import_path, arguments.region_count, account_count)
+    write_import(
+        import_path, arguments.region_count, account_count, arguments.state_bytes
+    )
     cluster = Cluster(arguments, import_path)
     try:
         print(
