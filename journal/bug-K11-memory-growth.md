@@ -30,5 +30,16 @@ A third run at `a7164cab` had 12 nodes, and 60 regions at 5 Hz with 12,000 playe
 |---|---|---|---|---|---|---|---|---|---|
 | All nodes' RSS, MiB | 1,539 | 1,608 | 1,643 | 1,676 | 1,695 | 1,777 | 1,777 | 1,783 | 1,790 |
 
-**It remains open.** We found no unbounded structure, but did not explain the step at minutes 50 to 55, and have shown no final level. We changed nothing,
+**The cause.** Accounts retained the IDs of their settled offers, which [0.4.0 has removed](bug-K18-reused-offer-id.md). Three nodes with nine regions and 4,000 players ran
+16,000 commands/s for 20 minutes, 90% of them offers and acceptances. That is as many trades as in seven hours of `zirconia_trades.toml`. All nodes' RSS in MiB:
+
+| Minute | 2 | 4 | 8 | 10 | 12 | 15 | 18 | 20 |
+|---|---|---|---|---|---|---|---|---|
+| With the IDs; overloaded, at 9,300 commands/s | 711 | 1,010 | 1,222 | 1,491 | 1,592 | 2,042 | 2,172 | 2,289 |
+| Without | 441 | 488 | 495 | 494 | 566 | 587 | 590 | 580 |
+
+The step after minute 10 coincides with the retention of keys, and was not traced. No run of an hour has been made since.
+`a_settled_offer_leaves_no_state_and_frees_its_id` is the test.
+
+**Before that,** we had found no unbounded structure, but did not explain the step at minutes 50 to 55, and have shown no final level. We changed nothing,
 and have no test: no run short enough for CI tells this growth from a table that fills.

@@ -1,6 +1,6 @@
 # N760: a flood of new accounts costs its node a fifth of its ticks
 
-**Found by** an independent tester, on real processes. Open.
+**Found by** an independent tester, on real processes. [Fixed](transfer-throughput.md#creations), except for long holds of the lock, which O1 lists.
 
 **Symptom.** One Rust client kept 30,000 commands in flight for 12 s, to two regions. Each also credited a new account with a random ID.
 Four nodes and the client shared 8 cores. Single runs:
