@@ -105,8 +105,7 @@ class FaultInjector:
         self._replace_binaries(self._nodes, binary, signal_number)
         with session.replace_binary(binary):
             self._cluster.binary = binary
-        with self._take_cuts():
-            wait_until(lambda: session.run_cli("upgrade", "finalize")[0] == 0, "the finalization")
+        wait_until(lambda: session.run_cli("upgrade", "finalize")[0] == 0, "the finalization")
 
     def _replace_binaries(
         self, nodes: list[LocalNode], binary: str, signal_number: signal.Signals
