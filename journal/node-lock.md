@@ -63,6 +63,17 @@ Finished jobs return through a queue, so that the thread does not wait for the l
 The transport has its own lock, and exchanges packets with the core through a mailbox (`zinc-flux` `network.rs`). The same thread still reads, runs the node and writes, so a light load
 has no further wake-up or system call. A host thread still reads polled border connections under the node's lock.
 
+### Light loads
+
+No consistent cost shows, but neither comparison could resolve a few percent. The alternating runs had heavy CPU steal, except for the last one with the changes. The simultaneous ones shared eight cores
+of the loaded host, and their second build also had unrelated changes.
+
+| Runs | Cores before | After | Border p99 before, ms | After |
+|---|---|---|---|---|
+| `zirconia.toml`, alternating | 4.70, 4.44, 4.18 | 3.79, 4.19, 2.81 | 91, 53, 45 | 33, 41, 8.8 |
+| `zirconia.toml`, simultaneous | 3.00, 3.11, 3.10 | 3.55, 3.15, 3.13 | 100, 44, 49 | 110, 41, 47 |
+| `exchange_only.toml`, alternating | 1.52, 1.36, 1.18 | 1.34, 1.41, 1.14 | 27, 14, 9.2 | 13, 17, 11 |
+
 ## Failed: ticks that do not wait for the lock
 
 The commit "Check out announced ticks early" added `Batch::announce_ticks`, and "Remove early checkouts" reverts it. Whichever thread held the lock checked out the next 128 announced regions and staged the finished
