@@ -47,6 +47,7 @@ The largest item is page faults in the account table.
 - The locator served the lowest region IDs first, and visited every queue in each call. The regions now take turns.
 
 At a third of that size, 10,000 regions on five nodes with 30,000 commands/s took 4.6 cores, or 150 µs per command, and saturated the nodes' locks: the median was 24 ms, and the p99 3 s.
+On eight nodes it took 5.4 cores, with a p99 of 1.7 s that fell to 72 ms in the last of 15 s. Its two audits took 1.8 and 2.5 s. The full size has not been run.
 At half that load, lookups and deliveries were under 10% of the profile. The rest is the cost of one record per command on cold replicas, and of wake-ups and syncs.
 
 **A failed attempt.** The tail looked like the starvation of the regions that wait for a slice, so we gave those queues a budget in proportion to their length.
