@@ -431,7 +431,14 @@ fn validate_state(view: &ClusterView, region: RegionId, state: &RegionState) -> 
     if state.get_applied_index() != 0 || state.get_epoch() != 0 {
         return Err("belongs to another world's log; call `reset_for_restore` first".to_owned());
     }
-    if !view.get_quantities().starts_with(&definition.quantities) {
+    let mut quantities = definition.quantities;
+    // A backup may have been taken while a mode was changing. The region then gets the world's modes.
+    if state.get_checkpoint_mode_revision().is_none() {
+        for (quantity, expected) in quantities.iter_mut().zip(view.get_quantities()) {
+            quantity.checkpoint_mode = expected.checkpoint_mode;
+        }
+    }
+    if !view.get_quantities().starts_with(&quantities) {
         return Err("has other quantities than the world definition".to_owned());
     }
     let mut peers: Vec<_> = definition.links.iter().map(|link| link.peer).collect();

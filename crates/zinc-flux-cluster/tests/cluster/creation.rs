@@ -421,3 +421,24 @@ fn shard_whose_node_is_lost_before_its_creation_is_created_elsewhere() {
         cluster.execute_operation(REGION_0, mine_ore(1));
     }
 }
+
+#[test]
+fn backup_that_was_taken_during_a_change_of_a_checkpoint_mode_is_restored() {
+    use zinc_flux_ledger::{CheckpointMode, RegionState};
+    let mut plan = build_plan(3, 2, 10.0);
+    let reset_snapshot = |snapshot: bytes::Bytes| {
+        let mut state = RegionState::decode_snapshot(&snapshot).unwrap();
+        state.reset_for_restore();
+        state.encode_snapshot().into()
+    };
+    let snapshots = Vec::from_iter(build_snapshots(&plan).into_iter().map(reset_snapshot));
+    std::sync::Arc::make_mut(&mut plan).definition.quantities[0].checkpoint_mode =
+        CheckpointMode::Covered;
+    let mut cluster = TestCluster::new(3, |_| {});
+    cluster.create_world(&plan, &snapshots);
+    cluster.wait_until(5, |cluster| {
+        let state = cluster.get_core(0).get_region_state(RegionId(0)).unwrap();
+        state.get_quantities()[0].checkpoint_mode == CheckpointMode::Covered
+    });
+    cluster.assert_balanced(0);
+}
