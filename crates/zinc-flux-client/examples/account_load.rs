@@ -4,7 +4,7 @@
 //!
 //! Account `n` must be in region `FIRST_REGION + n % REGION_COUNT`, with units of `q0` and the entry
 //! `profile`, as `tools/large_state.py` creates them. `KIND` is `get`, `put`, `source` or `transfer`, which
-//! pays from one of the first 10,000 accounts.
+//! pays from one of 1,300 accounts.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -17,7 +17,8 @@ use zinc_flux_client::{Client, ClientConfig};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const STATE_BYTES: usize = 1024;
-const PAYER_COUNT: u64 = 10_000;
+/// Each of these accounts starts with over 700 units.
+const PAYERS: std::ops::Range<u64> = 100..1400;
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Returns an operation on `account`, and the account whose region executes it.
@@ -46,8 +47,7 @@ fn create_operation(kind: &str, account: u64) -> Result<(Operation, u64), String
             reason: "reward".to_owned(),
         },
         "transfer" => {
-            // The first accounts have too few units.
-            let payer = fastrand::u64(100..PAYER_COUNT);
+            let payer = fastrand::u64(PAYERS);
             let transfer = Operation::Transfer {
                 account: payer.into(),
                 to_account: account.into(),
