@@ -43,3 +43,5 @@ overdrawn cells and the quiet failure detector.
 - Emptying every set with a slow node. With 10-50% steal on a tenth of 125 machines, that retiled 2,111 and then 4,337 regions within a
   minute. Such sets now stay, and slow regions move only if there are twice the necessary sets. In the same run the final export
   outlasted the 30 s for which balancing waits, so that time now grows with the world.
+
+The default has since become twelve fast regions per node; see [idle groups](idle-groups.md#zirconia).

@@ -182,7 +182,7 @@ impl Default for Tuning {
             busy_tick_count: 8,
             sync_merge_delay_us: 2000,
             avoid_slow_nodes: true,
-            max_fast_region_count: 6,
+            max_fast_region_count: 12,
             location_report_interval_ms: 20_000,
             max_full_mesh_node_count: 64,
             account_cache_bytes: 256 << 20,
