@@ -90,6 +90,12 @@ impl Context {
         self.now + delay
     }
 
+    /// Returns the time up to which timers have fired. It lags while more are due than a slice holds.
+    /// Retries compare with it, because those that a message triggers early would feed each other.
+    pub fn get_timer_time(&self) -> Duration {
+        (self.timers.first()).map_or(self.now, |&(time, _)| time.min(self.now))
+    }
+
     /// Returns a random delay that starts at one retransmit interval and doubles with
     /// `attempt_count`, up to 16 to 32 intervals.
     pub fn draw_backoff(&mut self, attempt_count: u32) -> Duration {

@@ -95,6 +95,10 @@ pub(crate) enum NodeMessage<Data = Bytes> {
     RoleDigest(Box<RoleDigest>),
     /// The buckets of a `RoleDigest` that differ from the leader's, with one bit for each.
     RoleMismatch(u32),
+    /// The sender's sweeps have used up a budget of the slice with this number.
+    SliceEnd(u64),
+    /// The sender has handled the `SliceEnd` with this number.
+    SliceAcknowledgement(u64),
 }
 
 pub(crate) const ROLE_BUCKET_COUNT: usize = 32;

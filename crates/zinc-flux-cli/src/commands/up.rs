@@ -35,6 +35,7 @@ const DEFAULT_NODE_COUNT: u32 = 5;
 const MAX_RESERVED_PORT_COUNT: usize = 256;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const DELAY_NOTICE_INTERVAL: Duration = Duration::from_secs(15);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// How a data directory was created.
 #[derive(Serialize, Deserialize)]
@@ -201,6 +202,7 @@ impl LocalCluster {
         let spinner = start_progress_bar("Starting", None);
         let mut notice_time = Instant::now();
         loop {
+            let request_time = Instant::now();
             let status = client.get_status().await?;
             let Some(blocker) = self.find_blocker(&status) else {
                 return Ok(status);
@@ -215,7 +217,9 @@ impl LocalCluster {
                     )
                 });
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            // The status of a large world takes the time of the nodes that are starting.
+            let delay = (request_time.elapsed() * 2).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL);
+            tokio::time::sleep(delay).await;
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use zinc_flux_replication::NodeId;
 
-use super::Control;
+use super::directory::needs_job;
 use super::disk_check::SYNC_TIMEOUT;
 use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
@@ -19,9 +19,10 @@ use super::release::FormerNodes;
 use super::restart_check::{check_restart, list_live_partners};
 use super::restart_reservation::{PendingCheck, RestartIntent};
 use super::view_cache::get_seed_nodes;
+use super::{Control, ControlJob};
 use crate::context::Context;
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
-use crate::message::{ControlResponse, ReplicaNodes};
+use crate::message::{ClusterStatus, ClusterView, ControlResponse, ReplicaNodes};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,6 +30,31 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_DURATION_PER_REGION: Duration = Duration::from_micros(20);
 /// The time that a restarted node needs to connect to its peers.
 const MIN_CERTIFICATE_REMAINING_S: i64 = 60;
+
+/// What `node` builds the status from without the directory.
+pub(crate) struct StatusInput {
+    broadcast: BroadcastResult,
+    view: Arc<ClusterView>,
+    node: NodeId,
+}
+
+impl StatusInput {
+    pub(super) fn build_status(self) -> Arc<ClusterStatus> {
+        let cause = (self.view.world.is_none())
+            .then(|| describe_missing_world(self.node, &self.broadcast))
+            .flatten();
+        let mut status = build_status(
+            &collect_observations(self.broadcast),
+            &self.view,
+            // No other group is released before the directory serves.
+            &FormerNodes::default(),
+            self.node,
+        );
+        status.is_partial |= cause.is_some();
+        status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
+        Arc::new(status)
+    }
+}
 
 impl Control {
     /// Asks the directory for the status. Concurrent callers share one request.
@@ -49,7 +75,7 @@ impl Control {
 
     pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
         if let Ok(ControlResponse::Peer(PeerResponse::EncodedStatus(data))) = result {
-            self.encoded_status = Some(data);
+            self.status_job = Some(ControlJob::DecodeStatus(data, None));
             return;
         }
         if result.is_err() {
@@ -73,20 +99,16 @@ impl Control {
         context: &mut Context,
         broadcast: BroadcastResult,
     ) {
-        let view = self.agent.get_view();
-        let cause = (view.world.is_none())
-            .then(|| describe_missing_world(context.config.node_id, &broadcast))
-            .flatten();
-        let mut status = build_status(
-            &collect_observations(broadcast),
-            view,
-            // No other group is released before the directory serves.
-            &FormerNodes::default(),
-            context.config.node_id,
-        );
-        status.is_partial |= cause.is_some();
-        status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
-        self.finish_status(context, Ok(ControlResponse::Status(Arc::new(status))));
+        let input = StatusInput {
+            broadcast,
+            view: self.agent.get_view().clone(),
+            node: context.config.node_id,
+        };
+        if needs_job(context, &input.view) {
+            self.status_job = Some(ControlJob::BuildStatus(Some(input.into()), None));
+        } else {
+            self.finish_status(context, Ok(ControlResponse::Status(input.build_status())));
+        }
     }
 
     /// Asks the node's partners directly, because the directory's reports may be a second old.

@@ -78,8 +78,8 @@ pub(crate) struct Control {
     directory: Directory,
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
-    /// The answer for `status_waiters`, until a job takes it.
-    encoded_status: Option<Bytes>,
+    /// The job that yields the answer for `status_waiters`, until the driver takes it.
+    status_job: Option<ControlJob>,
     readiness_checks: ReadinessChecks,
     release_scheduler: ReleaseScheduler,
     sync_waiters: SyncWaiters,
@@ -97,7 +97,7 @@ impl Control {
             directory: Directory::default(),
             operations: Operations::default(),
             status_waiters: Vec::new(),
-            encoded_status: None,
+            status_job: None,
             readiness_checks: ReadinessChecks::default(),
             release_scheduler: ReleaseScheduler::new(context.now.monotonic),
             sync_waiters: SyncWaiters::default(),

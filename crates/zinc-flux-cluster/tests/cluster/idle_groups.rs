@@ -144,3 +144,28 @@ fn requests_that_wait_for_a_job_of_a_deposed_directory_leader_succeed() {
         cluster.wait_for_response(id).unwrap();
     }
 }
+
+#[test]
+fn every_group_gets_a_leader_after_a_restart_of_all_nodes() {
+    let mut cluster = start_idle_world(REGION_COUNT);
+    (0..NODE_COUNT).for_each(|node| cluster.kill_process(node));
+    (0..NODE_COUNT).for_each(|node| cluster.start_node(node));
+    cluster.wait_until(5, |cluster| have_all_leaders(cluster, REGION_COUNT));
+    cluster.wait_for_full_replication(0, 20);
+}
+
+#[test]
+fn status_without_the_directory_is_built_by_a_job() {
+    let mut cluster = start_idle_world(REGION_COUNT);
+    let node = (get_directory_leader(&mut cluster) + 1) % NODE_COUNT;
+    cluster.nodes[node as usize].partition_index = 1;
+    cluster.nodes[node as usize].runs_jobs = false;
+    let id = cluster.submit_request(node, Request::Control(ControlRequest::GetStatus));
+    cluster.run_for(Duration::from_secs(4));
+    assert!(!cluster.responses.contains_key(&id));
+    cluster.nodes[node as usize].runs_jobs = true;
+    cluster.wait_for_response(id).unwrap();
+    let status = cluster.get_status(node);
+    assert!(status.is_partial);
+    assert_eq!(status.regions.len(), REGION_COUNT as usize);
+}

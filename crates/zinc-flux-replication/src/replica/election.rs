@@ -117,7 +117,7 @@ impl ElectionTimer {
     }
 
     pub fn expedite_campaign(&mut self, context: &Context) {
-        self.deadline = Some(context.now);
+        self.deadline = Some(context.get_timer_time());
     }
 
     fn get_first_campaign_delay(&self, consensus: &Consensus, is_host_ready: bool) -> Duration {
@@ -144,7 +144,11 @@ impl ElectionTimer {
                 self.deadline = Some(context.set_timer(consensus.group, delay));
             }
         }
-        if self.deadline.is_some_and(|deadline| context.now < deadline) {
+        let time = match self.attempt_count {
+            0 => context.now,
+            _ => context.get_timer_time(),
+        };
+        if self.deadline.is_some_and(|deadline| time < deadline) {
             return false;
         }
         if self.is_election_pending(context, consensus) {

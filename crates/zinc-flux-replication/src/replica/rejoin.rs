@@ -348,7 +348,7 @@ impl Probe {
             // Until its fence, a peer could commit with an older incarnation's acknowledgement,
             // so the state that the others reported before then is out of date.
             (self.round, self.fenced_nodes) = (context.random.u64(1..), fenced_nodes);
-        } else if context.now < self.retry_at && !has_new_nodes {
+        } else if context.get_timer_time() < self.retry_at && !has_new_nodes {
             return;
         }
         self.query_targets.extend(&required.nodes);

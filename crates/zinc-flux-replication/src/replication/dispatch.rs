@@ -72,6 +72,12 @@ impl Replication {
                 }
             }
             NodeMessage::RoleMismatch(buckets) => self.begin_role_sweep(peer, buckets),
+            NodeMessage::SliceEnd(number) => {
+                peers.push_message(peer, &NodeMessage::SliceAcknowledgement(number))
+            }
+            NodeMessage::SliceAcknowledgement(number) => {
+                self.sweeps.window.record_acknowledgement(peer, number)
+            }
             NodeMessage::FrameEnd => {
                 let transit_time = peers.get_round_trip(peer) / 2;
                 let is_reference = peer < self.context.config.node_id;

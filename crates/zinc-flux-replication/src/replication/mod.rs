@@ -10,6 +10,7 @@ mod periodic;
 mod replica_set;
 mod role_digests;
 mod schedule;
+mod slice_window;
 mod store_jobs;
 mod sweeps;
 

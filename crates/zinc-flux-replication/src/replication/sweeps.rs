@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use super::Replication;
 use super::role_digests::{BucketMask, get_bucket};
-use crate::peers::PeerChange;
+use super::slice_window::SliceWindow;
+use crate::peers::{PeerChange, Peers};
 use crate::{GroupId, GroupSet, NodeId};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
@@ -62,8 +63,11 @@ impl Sweep {
 
 #[derive(Default)]
 pub(super) struct Sweeps {
-    /// When the budgets are renewed.
+    /// When the budgets are renewed, if `window` permits.
     next_slice_time: Duration,
+    pub window: SliceWindow,
+    /// Whether the current slice has yet to use up a budget.
+    has_budgets: bool,
     /// The replicas that may not have applied every peer change.
     peer_changes: Sweep,
     /// The replicas whose readiness may have changed with the speed of a disk.
@@ -78,6 +82,10 @@ pub(super) struct Sweeps {
 }
 
 impl Sweeps {
+    fn get_renewal_time(&self, peers: &Peers) -> Duration {
+        (self.next_slice_time).max(self.window.get_opening_time(peers))
+    }
+
     /// Whether a replica may lack a change of a peer or of a disk.
     pub fn has_unapplied_changes(&self) -> bool {
         !self.peer_changes.groups.is_empty() || !self.disk_changes.groups.is_empty()
@@ -88,22 +96,24 @@ impl Replication {
     /// Returns when the sweeps or a replica's timer next have work.
     pub(super) fn get_next_slice_time(&self) -> Option<Duration> {
         let sweeps = &self.sweeps;
+        let renewal_time = sweeps.get_renewal_time(&self.context.peers);
         let has_work = sweeps.has_unapplied_changes()
             || !sweeps.role_checks.groups.is_empty()
             || !sweeps.retransmissions.is_empty();
         let timer = (self.context.timers.first()).map(|&(time, _)| match sweeps.timer_budget {
-            0 => time.max(sweeps.next_slice_time),
+            0 => time.max(renewal_time),
             _ => time,
         });
         (timer.into_iter())
-            .chain(has_work.then_some(sweeps.next_slice_time))
+            .chain(has_work.then_some(renewal_time))
             .min()
     }
 
     /// Queues the replicas that the current slice has room for.
     pub(super) fn advance_sweeps(&mut self) {
         let (sweeps, groups, context) = (&mut self.sweeps, &mut self.groups, &mut self.context);
-        if context.now >= sweeps.next_slice_time {
+        if context.now >= sweeps.get_renewal_time(&context.peers) {
+            sweeps.has_budgets = true;
             sweeps.next_slice_time = context.now + SLICE_INTERVAL;
             let budget = context.config.max_slice_group_count.max(1);
             (sweeps.peer_changes.budget, sweeps.disk_changes.budget) = (budget, budget);
@@ -168,6 +178,15 @@ impl Replication {
                 cost = MESSAGE_COST;
             }
             sweeps.retransmission_budget = sweeps.retransmission_budget.saturating_sub(cost);
+        }
+        let budgets = [
+            sweeps.peer_changes.budget,
+            sweeps.role_checks.budget,
+            sweeps.timer_budget,
+            sweeps.retransmission_budget,
+        ];
+        if budgets.contains(&0) && std::mem::take(&mut sweeps.has_budgets) {
+            (sweeps.window).end_full_slice(context.now, &mut context.peers);
         }
     }
 

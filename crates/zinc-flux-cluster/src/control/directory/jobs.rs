@@ -15,7 +15,9 @@ use crate::config::Now;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::peer::PeerResponse;
-use crate::message::{AnyControlRequest, AuditRecord, ControlResponse, RequestId, RequestResult};
+use crate::message::{
+    AnyControlRequest, AuditRecord, ClusterView, ControlResponse, RequestId, RequestResult,
+};
 use crate::request::ReplyTo;
 
 pub(super) enum DeferredInput {
@@ -112,7 +114,7 @@ impl Directory {
             return;
         };
         let (node, now) = (context.config.node_id, context.now);
-        if runs_jobs(context) && is_large_world(context, &self.state.view) {
+        if needs_job(context, &self.state.view) {
             let job = DirectoryJob {
                 state: std::mem::take(&mut self.state),
                 leader,
@@ -174,7 +176,8 @@ impl Directory {
     }
 }
 
-/// Returns whether the driver has a thread for jobs.
-fn runs_jobs(context: &Context) -> bool {
-    context.config.min_snapshot_job_bytes != usize::MAX
+/// Returns whether a visit of every region of `view` is left to a job.
+pub(in crate::control) fn needs_job(context: &Context, view: &ClusterView) -> bool {
+    let has_job_thread = context.config.min_snapshot_job_bytes != usize::MAX;
+    has_job_thread && is_large_world(context, view)
 }

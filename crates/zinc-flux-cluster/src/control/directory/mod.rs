@@ -39,6 +39,7 @@ use crate::message::peer::PeerRequest;
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
 pub(crate) use jobs::DirectoryJob;
+pub(super) use jobs::needs_job;
 use jobs::{DeferredInput, JobState};
 use leader::DirectoryLeader;
 use reads::{ReadKind, UnconfirmedReads};

@@ -11,9 +11,13 @@ use zinc_flux_replication::{GroupId, RejoinStatus, Replication};
 /// A replica must wait at two consecutive checks.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_RELEASE_COUNT: usize = 32;
+const SLICE_GROUP_COUNT: usize = 512;
+const SLICE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(in crate::control) struct ReleaseScheduler {
     next_check_time: Option<Duration>,
+    /// The rest of the current pass.
+    unchecked_groups: Vec<GroupId>,
     /// The groups that waited at the last check.
     waiting_groups: BTreeSet<GroupId>,
     due_groups: BTreeSet<GroupId>,
@@ -32,6 +36,7 @@ impl ReleaseScheduler {
     pub fn new(now: Duration) -> Self {
         Self {
             next_check_time: Some(now + CHECK_INTERVAL),
+            unchecked_groups: Vec::new(),
             waiting_groups: BTreeSet::new(),
             due_groups: BTreeSet::new(),
             running_groups: BTreeSet::new(),
@@ -48,14 +53,8 @@ impl ReleaseScheduler {
         now: Duration,
         replication: &Replication,
     ) -> Option<GroupId> {
-        if self.next_check_time.take_if(|time| *time <= now).is_some() && !replication.is_rejoined()
-        {
-            self.next_check_time = Some(now + CHECK_INTERVAL);
-            let groups = replication.iter_groups();
-            let groups =
-                (groups.filter(|&group| waits_for_running_nodes(replication, group))).collect();
-            self.due_groups = &(&self.waiting_groups & &groups) - &self.running_groups;
-            self.waiting_groups = groups;
+        if self.next_check_time.take_if(|time| *time <= now).is_some() {
+            self.check_groups(now, replication);
         }
         if self.running_groups.len() == MAX_CONCURRENT_RELEASE_COUNT {
             return None;
@@ -63,6 +62,30 @@ impl ReleaseScheduler {
         let group = self.due_groups.pop_last()?;
         self.running_groups.insert(group);
         Some(group)
+    }
+
+    /// Checks the next slice of groups. A group is due if two successive passes find it waiting.
+    fn check_groups(&mut self, now: Duration, replication: &Replication) {
+        if self.unchecked_groups.is_empty() {
+            if replication.is_rejoined() {
+                return;
+            }
+            self.unchecked_groups.extend(replication.iter_groups());
+            self.due_groups.clear();
+        }
+        let start = (self.unchecked_groups.len()).saturating_sub(SLICE_GROUP_COUNT);
+        for group in self.unchecked_groups.drain(start..) {
+            if !waits_for_running_nodes(replication, group) {
+                self.waiting_groups.remove(&group);
+            } else if !self.waiting_groups.insert(group) && !self.running_groups.contains(&group) {
+                self.due_groups.insert(group);
+            }
+        }
+        let delay = match self.unchecked_groups.is_empty() {
+            true => CHECK_INTERVAL,
+            false => SLICE_INTERVAL,
+        };
+        self.next_check_time = Some(now + delay);
     }
 
     pub(super) fn finish_release(&mut self, group: GroupId) {
