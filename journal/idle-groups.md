@@ -26,6 +26,9 @@ Single runs on eight cores of a loaded host, whose cache and disk were shared. N
 | Acknowledged slices, and `up` polls less | 24.4 | The restart still did not finish in 40 s |
 | Retries wait for their timers, and the release check is sliced | 24.4 | After a restart of all nodes, every region has a leader in about 28 s, and `up` returns in 49 s |
 
+The last build started in 18.3 s in another run, and idled at 0.12-0.13 cores per node, and 0.20 on node 0. After a kill, the slowest command took 297 ms.
+A restarted node was ready in 4.4 s.
+
 | Operation | Time, s | Slowest concurrent command, ms |
 |---|---|---|
 | `audit` | 2.5 | 35 |
@@ -46,14 +49,14 @@ Single runs on eight cores of a loaded host, whose cache and disk were shared. N
 ## The roofline
 
 A node runs 1,200 ticks per second, each on a region that has left the cache. Assuming 25 µs for a cold tick, and 60 wake-ups per second, that is 0.04 cores.
-The loaded host measured 0.13-0.22. The profile has only the ticks, and a quarter of it is the kernel's wake-ups. Fewer frames on nodes without fast regions would save that quarter.
+The loaded host measured 0.12-0.22. The profile has only the ticks, and a quarter of it is the kernel's wake-ups. Fewer frames on nodes without fast regions would save that quarter.
 
 ## What is left
 
 - `node check-restart` and `status` without the directory make each node encode all its groups under its lock, for about 0.25 s.
 - A start, a shutdown, a snapshot of the directory and the copy of a changed view also visit every region under the lock.
 - A replica takes about 20 KB, for 512 bytes of cells. Nodes use 0.75-1.5 GB.
-- After a kill, a region without requests waits some seconds for its election, and the repair takes 20-25 s.
+- After a kill, a region without requests waits up to 4.8 s for its election, and the repair takes over 20 s.
 
 ## Zirconia
 
