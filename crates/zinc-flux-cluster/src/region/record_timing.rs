@@ -68,7 +68,9 @@ impl OpenWrites {
         let may_wait = (1..FULL_RECORD_BYTES).contains(&record_bytes);
         let is_distant = tick_time.is_some_and(|time| time > now + MAX_BATCH_DELAY);
         let deadline = if !traffic.is_busy(now) {
-            let is_paced = self.has_parcels && !self.has_other_requests && may_wait && is_distant;
+            // A region that has not ticked yet may be slow.
+            let is_slow = is_distant || tick_time.is_none();
+            let is_paced = self.has_parcels && !self.has_other_requests && may_wait && is_slow;
             (is_paced && context.config.tuning.fold_commands)
                 .then(|| context.command_traffic.pace_parcels(now))
                 .flatten()
