@@ -42,12 +42,12 @@ The target of 25 ms is missed on that disk, also without any load. With two regi
 command took 11 ms during a backup, 14 ms during a move and 11 ms during a repair, and no hold of the lock exceeded 8 ms. The
 remainder on a disk is therefore the log's sync behind other writes. Under puts it was 40 ms on `tmpfs` too, with holds of up to 16 ms.
 
-A repair moves 560 MB/s and a backup 340 MB/s. A loopback connection and the hashes allow over 1 GB/s; the disk's own limit was not measured.
+A repair moves 560 MB/s and a backup 340 MB/s. The disk's own limit was not measured; on another one, a repair of 2 GB reached 900 MB/s.
 
 ## What went wrong
 
 - The first measurement gave all accounts the same value. The store kept 76 MB per node for 2 GB, and a repair took 0.5 s instead of 2.3 s.
-- A backup of 2 GB stalled commands for 550 ms, and the nodes were innocent: the command line's one sync at the end held the shared disk.
+- A backup of 2 GB stalled commands for 550 ms. The cause was not in the nodes: the command line's one sync at the end occupied the shared disk.
   A sync after every 4 MiB brought that to 31 to 46 ms.
 - Moving the backup's verification to a thread of its own gained nothing measurable: 8.2 s before, and 7.9 and 11.1 s after.
 - The periodic verification first read only the blobs. A damaged index then stayed hidden until the next start, which dropped every replica with

@@ -19,7 +19,7 @@ pub(crate) enum StoreTask {
     ReadChunks(GroupId, Member, Vec<(Blob, ChunkId)>),
     WriteReceivedBlobs(GroupId, u64, Vec<ReceivedBlob>),
     LoadSnapshot(GroupId, u64, StateDecoder, Snapshot),
-    /// Collects garbage, and verifies one pack if the flag is set.
+    /// Collects garbage, and verifies some packs if the flag is set.
     Maintain(bool),
 }
 
@@ -86,7 +86,7 @@ fn run_task(store: &BlobStore, task: StoreTask) -> StoreOutput {
         }
         StoreTask::Maintain(verifies_pack) => {
             if verifies_pack {
-                store.verify_next_pack();
+                store.verify_next_packs();
             }
             let result = (store.collect_garbage())
                 .inspect_err(|error| tracing::warn!(%error, "cannot compact the blob store"));

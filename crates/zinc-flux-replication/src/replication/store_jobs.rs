@@ -10,7 +10,7 @@ use crate::store_job::{StoreOutput, StoreTask};
 use crate::{GroupId, SnapshotRequest, StoreJob};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
-/// The period in which one pack is read, so that the damage of an unused blob is found too.
+/// The period in which some packs are read, so that the damage of an unused blob is found too.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
 /// For how long after a start the store keeps the blobs that no snapshot names.
 const RECOVERED_BLOB_RETENTION: Duration = Duration::from_secs(60);

@@ -75,7 +75,7 @@ impl Cluster {
             return 0;
         };
         let store = process.replication.get_blob_store();
-        (0..store.get_statistics().pack_count).for_each(|_| store.verify_next_pack());
+        (0..store.get_statistics().pack_count).for_each(|_| store.verify_next_packs());
         let mut failure_count = process.replication.get_wal().list_damaged_groups().len();
         for (&group, blobs) in &process.constant_blobs {
             for blob in blobs {

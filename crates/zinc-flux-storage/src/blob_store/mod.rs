@@ -305,18 +305,26 @@ impl BlobStore {
         references.collect()
     }
 
-    /// Reads the index and the live blobs of the next pack in turn, so that any damage becomes known.
-    pub fn verify_next_pack(&self) {
+    /// Reads the next packs in turn, about `max_pack_bytes` of them, so that any damage becomes known.
+    pub fn verify_next_packs(&self) {
         let mut index = self.lock_index();
-        let mut entries = (index.packs.range(index.unverified_pack_number..)).chain(&index.packs);
-        let Some((number, blobs)) = entries
-            .next()
-            .map(|(&number, entry)| (number, entry.blobs.clone()))
-        else {
-            return;
-        };
-        index.unverified_pack_number = number + 1;
+        let (first_number, mut total_bytes) = (index.unverified_pack_number, 0);
+        let entries = (index.packs.range(first_number..)).chain(index.packs.range(..first_number));
+        let entries = entries.take_while(|(_, entry)| {
+            let has_room = total_bytes < self.shared.max_pack_bytes;
+            total_bytes += entry.pack.total_bytes;
+            has_room
+        });
+        let numbers = Vec::from_iter(entries.map(|(&number, _)| number));
+        index.unverified_pack_number = numbers.last().map_or(0, |number| number + 1);
         drop(index);
+        (numbers.into_iter()).for_each(|number| self.verify_pack(number));
+    }
+
+    /// Reads the index and the live blobs of one pack.
+    fn verify_pack(&self, number: u64) {
+        let blobs = (self.lock_index().packs.get(&number))
+            .map_or_else(Vec::new, |entry| entry.blobs.clone());
         let file = self
             .shared
             .file_system

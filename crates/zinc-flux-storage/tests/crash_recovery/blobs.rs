@@ -324,7 +324,7 @@ fn a_pack_whose_index_is_damaged_is_rewritten_before_a_start_needs_it() {
     node.wal.install_snapshot(0, snapshot);
     node.sync_batch();
     disk.flip_file_bit(&list_packs(&disk)[0], 100);
-    store.verify_next_pack();
+    store.verify_next_packs();
     node.sync_batch();
     node.collect_garbage();
     drop(node);
