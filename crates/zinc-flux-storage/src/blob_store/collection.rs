@@ -136,10 +136,10 @@ impl BlobStore {
             }
             let entries = self.lock_index().packs[&candidate.number].blobs.clone();
             let blobs: Vec<_> = (entries.iter().filter_map(|(_, blob)| blob.upgrade()))
-                .filter(|blob| blob.get_pack_number() == candidate.number)
+                .filter(|blob| blob.get_pack_number() == candidate.number && !blob.is_damaged())
                 .collect();
-            // A damaged blob keeps its pack until its repair.
-            if !blobs.iter().any(|blob| blob.is_damaged()) {
+            // A damaged blob stays in its pack until its repair.
+            if !blobs.is_empty() {
                 selected_bytes += candidate.live_bytes;
                 selected_packs.push(blobs);
             }
