@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use zinc_flux_blob::Snapshot;
+use zinc_flux_blob::{BlobError, ManifestError, Snapshot};
 use zinc_flux_client::{Client, ClientError};
 
 use crate::blob_file::BlobFile;
@@ -22,7 +22,7 @@ const MAX_UPLOAD_BYTES: usize = 24 << 20;
 /// The part of a snapshot with blobs that one request transfers.
 const PART_BYTES: usize = 4 << 20;
 const CONCURRENT_PART_COUNT: usize = 2;
-const MAX_UPLOAD_ATTEMPT_COUNT: usize = 5;
+const MAX_ATTEMPT_COUNT: usize = 5;
 
 pub struct TransferGroup(Semaphore);
 
@@ -68,7 +68,7 @@ impl TransferGroup {
         };
         let mut uploaded_bytes = 0;
         // A node that restarts may give up the blobs.
-        for _ in 0..MAX_UPLOAD_ATTEMPT_COUNT {
+        for _ in 0..MAX_ATTEMPT_COUNT {
             let upload =
                 async || (client.create_region_from_manifest(region, manifest.clone())).await;
             let missing_indexes = self.run_transfer(manifest.len(), upload).await?;
@@ -106,6 +106,23 @@ impl TransferGroup {
         epoch: u64,
         directory: &Path,
     ) -> Result<Snapshot> {
+        // Replicas may lay out their blobs differently, so a change of the leader can mix two snapshots.
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match self.try_download(client, region, epoch, directory).await {
+                Err(error) if error.is::<ManifestError>() || error.is::<BlobError>() => {}
+                result => return result,
+            }
+        }
+        self.try_download(client, region, epoch, directory).await
+    }
+
+    async fn try_download(
+        &self,
+        client: &Client,
+        region: u32,
+        epoch: u64,
+        directory: &Path,
+    ) -> Result<Snapshot> {
         let download_part = async |offset: usize, max_bytes: Option<usize>| {
             let download =
                 async || (client.read_cut_snapshot_part(region, epoch, offset, max_bytes)).await;
@@ -131,7 +148,12 @@ impl TransferGroup {
                 break;
             }
         }
-        file.read_snapshot(0..file.get_size())
+        let verify_file = move || {
+            let snapshot = file.read_snapshot(0..file.get_size())?;
+            (snapshot.blobs.iter()).try_for_each(|blob| blob.read().map(drop))?;
+            Ok(snapshot)
+        };
+        spawn_blocking(verify_file).await?
     }
 }
 

@@ -34,9 +34,10 @@ pub(super) fn count_account_values(state: &RegionState) -> usize {
     state.get_accounts().count_slots() / ACCOUNT_COUNT_PER_VALUE + state.count_departed_accounts()
 }
 
-/// Returns whether a snapshot of `state` is costly, or may differ from that of another replica.
+/// Returns whether a snapshot of `state` is costly.
 pub(super) fn is_large_region(state: &RegionState) -> bool {
-    count_values(state) > MAX_VALUE_COUNT || state.get_accounts().is_packable()
+    const VALUES_PER_ACCOUNT: usize = 8;
+    count_values(state) + VALUES_PER_ACCOUNT * state.get_accounts().len() > MAX_VALUE_COUNT
 }
 
 /// Returns the time allowed for copying or encoding `value_count` cell values.
