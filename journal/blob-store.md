@@ -52,6 +52,10 @@ A repair moves 560 MB/s and a backup 340 MB/s. The disk's own limit was not meas
 - Moving the backup's verification to a thread of its own gained nothing measurable: 8.2 s before, and 7.9 and 11.1 s after.
 - The periodic verification first read only the blobs. A damaged index then stayed hidden until the next start, which dropped every replica with
   a blob in that pack. A random schedule showed it as a second fault. Such a pack is now rewritten while its index is still in memory.
+- A salvage treated a damaged blob as the failure of its whole node. With `--accept-data-loss` it then wrote that node's intact regions as
+  empty. It now takes the blob from any node, and otherwise skips only that replica.
+- With regions of 1024 x 1024 cells, the slowest command of a small region in six periods of 9 s took 45 to 127 ms before and 40 to 85 ms after, on a
+  disk with other users. Moving large data out of the log therefore gained nothing measurable. One longer run had a stall of 965 ms, whose cause is unknown.
 
 ## Limits
 

@@ -136,3 +136,21 @@ fn a_node_recovers_from_damaged_and_from_missing_packs() {
     (cluster.workspace).run_command("export export.jsonl --backup world.backup");
     check_export(&cluster);
 }
+
+#[test]
+fn a_salvage_holds_every_account_although_each_disk_has_a_damaged_blob() {
+    let cluster = start_large_world();
+    for node in 0..3 {
+        for path in list_packs(&cluster, node) {
+            let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+            let size_bytes = file.metadata().unwrap().len();
+            if size_bytes > 3 << 20 {
+                let offset = size_bytes * (1 + 2 * node as u64) / 8;
+                file.write_all_at(b"damage", offset).unwrap();
+            }
+        }
+    }
+    (cluster.workspace).run_command("salvage --accept-data-loss --output world.backup");
+    (cluster.workspace).run_command("export export.jsonl --backup world.backup");
+    check_export(&cluster);
+}

@@ -94,6 +94,8 @@ pub struct Salvage<N> {
     freeze: Option<Freeze>,
     /// The logs from which the result was built.
     chosen_logs: ChosenLogs,
+    /// Each has a damaged blob that no other node holds.
+    damaged_replicas: BTreeSet<(NodeId, GroupId)>,
 }
 
 impl<N: SalvageNetwork> Salvage<N> {
@@ -105,6 +107,7 @@ impl<N: SalvageNetwork> Salvage<N> {
             unread_nodes: BTreeMap::new(),
             freeze: None,
             chosen_logs: ChosenLogs::new(),
+            damaged_replicas: BTreeSet::new(),
         };
         let mut new_nodes = nodes.to_vec();
         while !new_nodes.is_empty() {
@@ -211,8 +214,9 @@ impl<N: SalvageNetwork> Salvage<N> {
         }
         for (&node, survey) in &self.surveys {
             let has_later_entry = survey.replicas.iter().any(|(group, replica)| {
-                (self.chosen_logs.get(group))
-                    .is_none_or(|log| replica.last_log_id > log.last_log_id)
+                !self.damaged_replicas.contains(&(node, *group))
+                    && (self.chosen_logs.get(group))
+                        .is_none_or(|log| replica.last_log_id > log.last_log_id)
             });
             if has_later_entry {
                 return Err(SalvageError::Interference(node));
@@ -428,7 +432,11 @@ impl<N: SalvageNetwork> Salvage<N> {
         // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             self.require_node()?;
-            let mut logs = choose_logs(&self.surveys, !self.unread_nodes.is_empty())?;
+            let mut logs = choose_logs(
+                &self.surveys,
+                &self.damaged_replicas,
+                !self.unread_nodes.is_empty(),
+            )?;
             let views =
                 (self.surveys.iter()).filter_map(|(&id, node)| Some((node.view_version?, id)));
             let view = views.max();
@@ -487,7 +495,8 @@ impl<N: SalvageNetwork> Salvage<N> {
         Ok((logs, directory))
     }
 
-    /// Reads the blobs that the last `ReadLog` of `group` named. Returns `None` after marking `node` as unread.
+    /// Reads the blobs that the last `ReadLog` of `group` named. Returns `None` after marking `node` as unread,
+    /// or its replica as damaged.
     async fn read_blobs(
         &mut self,
         node: NodeId,
@@ -515,7 +524,15 @@ impl<N: SalvageNetwork> Salvage<N> {
                 let Some(contents) = contents else {
                     return Ok(None);
                 };
-                for blob in contents.into_iter().map(Blob::new) {
+                for contents in contents {
+                    let blob = match (contents, references.get(blobs.len())) {
+                        (None, Some(&reference)) => self.find_blob(reference).await,
+                        (contents, _) => contents.map(Blob::new),
+                    };
+                    let Some(blob) = blob else {
+                        self.damaged_replicas.insert((node, group));
+                        return Ok(None);
+                    };
                     (self.network.store_blob(&blob)).map_err(SalvageError::Storage)?;
                     blobs.push(blob);
                 }
@@ -535,6 +552,23 @@ impl<N: SalvageNetwork> Salvage<N> {
         Ok(Some(blobs))
     }
 
+    /// Returns an intact copy of a blob from any node.
+    async fn find_blob(&mut self, reference: BlobReference) -> Option<Blob> {
+        let requests = (self.surveys.keys()).map(|&node| (node, RequestKind::FindBlob(reference)));
+        let convert = |response| match response {
+            ResponseKind::Blobs(contents) => Some(contents),
+            _ => None,
+        };
+        let responses = self.exchange_requests(requests.collect(), convert).await;
+        (responses
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flatten()
+            .map(Blob::new))
+        .find(|blob| blob.get_reference() == reference)
+    }
+
     async fn read_world(&mut self, accepts_data_loss: bool) -> Result<SalvagedWorld, SalvageError> {
         let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog)>::new();
         // Each repetition follows the loss of a node or the deletion of a replica.
@@ -550,13 +584,17 @@ impl<N: SalvageNetwork> Salvage<N> {
                 .iter()
                 .map(|&(&id, log)| (log.node, RequestKind::ReadLog(id)));
             let convert = |response| match response {
-                ResponseKind::Region(log, references) => Some((log, references)),
+                ResponseKind::Region(log, references) => Some(Some((log, references))),
+                ResponseKind::DamagedRegion => Some(None),
                 _ => None,
             };
             let responses = self.read_contents(requests.collect(), convert).await;
-            let mut is_complete = true;
+            let (mut is_complete, node_count) = (true, self.surveys.len());
             for ((&group, chosen_log), response) in groups.into_iter().zip(responses) {
-                if let Some((log, references)) = response
+                if let Some(None) = response {
+                    self.damaged_replicas.insert((chosen_log.node, group));
+                }
+                if let Some(Some((log, references))) = response
                     && let Some(blobs) =
                         self.read_blobs(chosen_log.node, group, &references).await?
                 {
@@ -566,7 +604,8 @@ impl<N: SalvageNetwork> Salvage<N> {
                     is_complete = false;
                 }
             }
-            if is_complete {
+            // The search for a blob may have lost a node, which changes the risks.
+            if is_complete && self.surveys.len() == node_count {
                 let logs = logs.into_iter().map(|(id, (_, log))| (id, log)).collect();
                 self.chosen_logs = chosen_logs;
                 let report = self.build_report();

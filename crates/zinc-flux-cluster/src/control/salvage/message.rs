@@ -28,6 +28,8 @@ pub(super) enum RequestKind {
     ReadLog(GroupId),
     /// Returns `Blobs`: those from the first index to the second, exclusive, of the group's last `ReadLog`.
     ReadBlobs(GroupId, u32, u32),
+    /// Returns `Blobs`, with this one from the node's store.
+    FindBlob(BlobReference),
 }
 
 /// The answer to a [`SalvageRequest`].
@@ -40,7 +42,10 @@ pub(super) enum ResponseKind {
     Directory(Box<DirectorySummary>),
     Region(RegionLog, Vec<BlobReference>),
     Refusal(String),
-    Blobs(Vec<Bytes>),
+    /// `None` stands for one that is damaged or absent.
+    Blobs(Vec<Option<Bytes>>),
+    /// The replica's state cannot be encoded, because one of its blobs is damaged.
+    DamagedRegion,
 }
 
 impl SalvageRequest {

@@ -2,10 +2,10 @@
 //!
 //! Invariant: it answers from the node's own memory and disk, so it needs no quorum and no peer.
 
-use zinc_flux_blob::{Blob, BlobError};
 use zinc_flux_ledger::salvage::RegionLog;
 use zinc_flux_ledger::{LazySnapshot, RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, RejoinStatus};
+use zinc_flux_storage::BlobStore;
 
 use super::blobs::BlobTable;
 use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
@@ -20,10 +20,13 @@ fn complete_response(
     response: ResponseKind,
     snapshot: Option<LazySnapshot>,
     table: &BlobTable,
-) -> Result<ResponseKind, BlobError> {
-    Ok(match (request, response, snapshot) {
+    store: &BlobStore,
+) -> ResponseKind {
+    match (request, response, snapshot) {
         (RequestKind::ReadLog(group), ResponseKind::Region(mut log, _), Some(snapshot)) => {
-            let snapshot = snapshot.encode_with_blobs()?;
+            let Ok(snapshot) = snapshot.encode_with_blobs() else {
+                return ResponseKind::DamagedRegion;
+            };
             table.lock_table().insert(group, snapshot.blobs.clone());
             let manifest = snapshot.to_manifest();
             log.snapshot = manifest.data;
@@ -32,15 +35,15 @@ fn complete_response(
         (RequestKind::ReadBlobs(group, start, end), refusal, _) => {
             let blobs = (table.lock_table().get(&group))
                 .and_then(|blobs| Some(blobs.get(start as usize..end as usize)?.to_vec()));
-            match blobs {
-                Some(blobs) => {
-                    ResponseKind::Blobs(blobs.iter().map(Blob::read).collect::<Result<_, _>>()?)
-                }
-                None => refusal,
-            }
+            blobs.map_or(refusal, |blobs| {
+                ResponseKind::Blobs(blobs.iter().map(|blob| blob.read().ok()).collect())
+            })
         }
+        (RequestKind::FindBlob(reference), ..) => ResponseKind::Blobs(vec![
+            store.find_blob(reference).and_then(|blob| blob.read().ok()),
+        ]),
         (_, response, _) => response,
-    })
+    }
 }
 
 impl NodeCore {
@@ -69,14 +72,17 @@ impl NodeCore {
                 self.read_log(group, &mut snapshot)
                     .unwrap_or_else(ResponseKind::Refusal)
             }
+            RequestKind::FindBlob(_) => ResponseKind::Blobs(Vec::new()),
             RequestKind::ReadBlobs(group, ..) => ResponseKind::Refusal(format!(
                 "the node no longer has those blobs of group {group}"
             )),
         };
         let table = (self.control.freeze.retained_blobs).renew_table(now.monotonic);
+        let store = self.context.replication.get_blob_store().clone();
         move || {
-            let result = complete_response(request.0, response, snapshot, &table);
-            SalvageResponse(result.unwrap_or_else(|error| ResponseKind::Refusal(error.to_string())))
+            SalvageResponse(complete_response(
+                request.0, response, snapshot, &table, &store,
+            ))
         }
     }
 

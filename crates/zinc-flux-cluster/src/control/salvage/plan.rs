@@ -79,14 +79,18 @@ pub(super) struct ChosenLog {
 
 pub(super) type ChosenLogs = BTreeMap<GroupId, ChosenLog>;
 
+/// Each of `damaged_replicas` counts as lost.
 pub(super) fn choose_logs(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
+    damaged_replicas: &BTreeSet<(NodeId, GroupId)>,
     has_unread_node: bool,
 ) -> Result<ChosenLogs, SalvageError> {
     let mut groups = BTreeMap::<GroupId, Vec<(NodeId, &ReplicaSurvey)>>::new();
     for (&node, survey) in surveys {
         for (&group, replica) in &survey.replicas {
-            groups.entry(group).or_default().push((node, replica));
+            if !damaged_replicas.contains(&(node, group)) {
+                groups.entry(group).or_default().push((node, replica));
+            }
         }
     }
     let logs = groups.into_iter();
