@@ -10,15 +10,23 @@ use zinc_flux::cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux::{NodeHandle, NodeId, RegionId, RegionState, Request, Response, WorldPlan};
 use zinc_flux_workload::Plan;
 
-const RESUBMIT_INTERVAL: Duration = Duration::from_secs(3);
+const VIEW_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(3);
+/// The directory visits every region for each query of the progress. All nodes together ask for at most this many visits.
+const MAX_REGION_VISITS_PER_S: f64 = 1e6;
 
 /// Submits this node's regions, and blocks until the whole world runs.
 pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()> {
     let node_index = node.get_config().node_id.0;
     let node_count = plan.workload.deployment.node_count;
-    // All nodes together poll the directory at most 1,000 times per second.
-    let poll_interval = Duration::from_millis(node_count.max(20).into());
-    let execute = |request| execute_with_retries(node, &request, poll_interval);
+    let visit_count = f64::from(node_count) * plan.world.regions.len() as f64;
+    let query_interval = MIN_QUERY_INTERVAL.max(Duration::from_secs_f64(
+        visit_count / MAX_REGION_VISITS_PER_S,
+    ));
+    let query_phase = f64::from(node_index) / f64::from(node_count);
+    // All nodes together retry at most 1,000 times per second.
+    let retry_interval = Duration::from_millis(node_count.max(20).into());
+    let execute = |request| execute_with_retries(node, &request, retry_interval);
     if node_index == 0 {
         execute(ControlRequest::BeginWorld(Arc::new(WorldPlan {
             definition: plan.world.clone(),
@@ -29,7 +37,7 @@ pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()
     }
     let mut missing_regions: Vec<RegionId> = plan.list_regions().collect();
     while node.get_cluster_view().regions.is_empty() {
-        wait_during_creation(node, poll_interval)?;
+        wait_during_creation(node, VIEW_POLL_INTERVAL)?;
     }
     loop {
         let view = node.get_cluster_view();
@@ -46,25 +54,25 @@ pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()
                 snapshot: state.encode_with_blobs()?.pack()?,
             })?;
         }
-        let submit_time = Instant::now();
-        while submit_time.elapsed() < RESUBMIT_INTERVAL {
-            std::thread::sleep(poll_interval);
-            match execute(ControlRequest::GetCreationProgress)? {
-                ControlResponse::Creation(progress) if progress.is_running => {
-                    // The directory accepts a move at once, and completes it when the hosts are ready.
-                    for (region, leader) in plan.list_pins().filter(|_| node_index == 0) {
-                        let nodes = vec![leader];
-                        execute(ControlRequest::MoveRegion { region, nodes })?;
-                    }
-                    return Ok(());
-                }
-                ControlResponse::Creation(progress) => missing_regions = progress.missing_regions,
-                response => {
-                    anyhow::bail!("unexpected response to GetCreationProgress: {response:?}")
-                }
-            }
+        // Each node's query is at another time of the interval.
+        let query_time = Instant::now() + query_interval.mul_f64(1.0 + query_phase);
+        while !node.get_cluster_view().is_running() && Instant::now() < query_time {
+            wait_during_creation(node, VIEW_POLL_INTERVAL)?;
         }
+        if node.get_cluster_view().is_running() {
+            break;
+        }
+        missing_regions = match execute(ControlRequest::GetCreationProgress)? {
+            ControlResponse::Creation(progress) => progress.missing_regions,
+            response => anyhow::bail!("unexpected response to GetCreationProgress: {response:?}"),
+        };
     }
+    // The directory accepts a move at once, and completes it when the hosts are ready.
+    for (region, leader) in plan.list_pins().filter(|_| node_index == 0) {
+        let nodes = vec![leader];
+        execute(ControlRequest::MoveRegion { region, nodes })?;
+    }
+    Ok(())
 }
 
 fn execute_with_retries(

@@ -29,6 +29,8 @@ use crate::message::{
 };
 use crate::request::ReplyTo;
 
+/// The time between two checks of a new world, per 1,000 regions. Every report prompts one, and each visits every group.
+const CREATION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Exceeds the number of audits between two lossy recoveries.
 const EPOCH_COUNT_PER_RECOVERY: u64 = 1_000_000_000;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -64,6 +66,7 @@ pub(super) struct DirectoryLeader {
     push_times: BTreeMap<NodeId, Duration>,
     next_push_time: Duration,
     is_starting_world: bool,
+    next_creation_check_time: Duration,
     is_changing_registry: bool,
     is_deleting_regions: bool,
 }
@@ -92,6 +95,7 @@ impl DirectoryLeader {
             push_times: BTreeMap::new(),
             next_push_time: now,
             is_starting_world: false,
+            next_creation_check_time: Duration::ZERO,
             is_changing_registry: false,
             is_deleting_regions: false,
             topology: TopologyCoordinator::default(),
@@ -373,6 +377,12 @@ impl DirectoryLeader {
         if view.world.is_none() || view.is_running() || self.is_starting_world {
             return;
         }
+        let now = context.now.monotonic;
+        if now < self.next_creation_check_time {
+            return;
+        }
+        let thousand_count = (view.regions.len() / 1000) as u32;
+        self.next_creation_check_time = now + CREATION_CHECK_INTERVAL * thousand_count;
         let is_placed =
             |(group, nodes): (_, &ReplicaNodes)| self.observations.is_placed_on(group, nodes);
         if state.iter_complete_audits().next().is_none() {
