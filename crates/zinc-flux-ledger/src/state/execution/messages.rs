@@ -146,7 +146,9 @@ impl Execution<'_> {
     pub(super) fn check_credit(&self, account: AccountId, assets: &Assets) -> Result<(), Refusal> {
         self.state.check_units_credit(account, &assets.amounts)?;
         let contents = self.state.accounts.require_account(account)?;
-        if let Some(key) = (assets.entries.keys()).find(|&key| contents.state.contains_key(key)) {
+        // An unreadable state may contain any key. A refund to it is held, and a transfer is returned.
+        let may_exist = |key| (contents.state.load()).map_or(true, |state| state.contains_key(key));
+        if let Some(key) = (assets.entries.keys()).find(|&key| may_exist(key)) {
             return Err(Refusal::EntryExists {
                 account,
                 key: key.clone(),
