@@ -126,6 +126,13 @@ impl Context {
             .check_path(self.replication.get_outbox_mut(), self.now.monotonic, key);
     }
 
+    /// Handles a probe of `probed_kind` from `peer`, which awaits an overdue answer from this node.
+    pub(crate) fn check_answer_path(&mut self, peer: NodeId, probed_kind: PathKind) {
+        let key = (peer, self.get_path_kind(peer, Channel::Request));
+        let outbox = self.replication.get_outbox_mut();
+        (self.relay).check_answer_path(outbox, self.now.monotonic, key, probed_kind);
+    }
+
     /// Returns the time by which busy relays lengthen a timeout for a response from `peer`.
     pub(crate) fn get_relay_allowance(&self, peer: NodeId) -> Duration {
         let key = (peer, self.get_path_kind(peer, Channel::Request));

@@ -145,3 +145,26 @@ fn clients_of_a_removed_node_do_not_wait_for_their_timeouts() {
     ];
     check_scenario(&scenario, 7_378_722);
 }
+
+/// The paused node keeps outdated replicas, so only it assumes a shared group and a direct path.
+#[test]
+fn replaced_node_gets_responses_although_its_overlay_relay_is_lost() {
+    let settings = [
+        "run.duration_s=5",
+        "run.audit_interval_s=1.5",
+        "deployment.node_count=7",
+        "deployment.nodes_per_machine=2",
+        "deployment.machines_per_rack=2",
+        "deployment.round_trip_ms=2",
+        "ticks.default_hz=3",
+    ];
+    let faults = [
+        "at_s=0.054, kind='machine_loss', machine_index=0",
+        "at_s=4.4911, kind='process_pause', owner_of_region=[0, 0], duration_s=5.08",
+    ];
+    let mut scenario = create_scenario(&settings, &faults);
+    scenario.options.tunings = vec![create_tuning(20_000)];
+    scenario.options.sync_latency = Duration::from_millis(15);
+    scenario.actions = vec![(Duration::ZERO, Action::ContestAccounts)];
+    check_scenario(&scenario, 20);
+}

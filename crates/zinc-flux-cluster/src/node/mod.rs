@@ -29,7 +29,7 @@ use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
 use crate::region::{BackgroundJob, JobOwner, RegionHost};
 use crate::registry::{AccountLocator, ShardHost};
-use crate::relay::Relay;
+use crate::relay::{Delivery, Relay};
 use crate::request::OutboundRequests;
 
 /// A whole node, without I/O.
@@ -142,15 +142,18 @@ impl NodeCore {
                 Channel::Relay => {
                     let (outbox, now) =
                         (context.replication.get_outbox_mut(), context.now.monotonic);
-                    if let Some(delivery) =
+                    if let Some((source, delivery)) =
                         context.relay.handle_message(outbox, now, from, payload)?
-                        && !self.is_removed(delivery.source)
+                        && !self.is_removed(source)
                     {
-                        self.handle_routed_message(
-                            delivery.source,
-                            delivery.channel,
-                            delivery.payload,
-                        )?;
+                        match delivery {
+                            Delivery::Message { channel, payload } => {
+                                self.handle_routed_message(source, channel, payload)?
+                            }
+                            Delivery::OverdueProbe(kind) => {
+                                self.context.check_answer_path(source, kind)
+                            }
+                        }
                     }
                 }
                 _ => self.handle_routed_message(from, channel, payload)?,

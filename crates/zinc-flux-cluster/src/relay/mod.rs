@@ -49,11 +49,14 @@ enum DetourRole {
     Followed { expiry_time: Duration },
 }
 
-/// A message that has reached its destination.
-pub(crate) struct Delivery<'a> {
-    pub source: NodeId,
-    pub channel: u8,
-    pub payload: &'a [u8],
+/// What has reached its destination.
+pub(crate) enum Delivery<'a> {
+    Message {
+        channel: u8,
+        payload: &'a [u8],
+    },
+    /// A probe from a node that awaits an overdue answer on its default path of this kind.
+    OverdueProbe(PathKind),
 }
 
 pub(crate) struct Relay {
@@ -173,6 +176,21 @@ impl Relay {
         self.start_search(outbox, now, key, Some(ProbeSideEffect::ReturnPathCheck));
     }
 
+    /// Checks the path of this node's answers to `peer`, unless the peer's probe of `probed_kind`
+    /// covers it. The kinds differ while only one of the nodes assumes that they share a group.
+    pub fn check_answer_path(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        (peer, kind): PathKey,
+        probed_kind: PathKind,
+    ) {
+        let key = self.build_key(peer, kind);
+        if key != self.build_key(peer, probed_kind) {
+            self.start_search(outbox, now, key, None);
+        }
+    }
+
     fn start_search(
         &mut self,
         outbox: &mut Outbox,
@@ -216,14 +234,15 @@ impl Relay {
         }
     }
 
-    /// Processes one message of [`RELAY_CHANNEL`], and returns its contents if they are for this node.
+    /// Processes one message of [`RELAY_CHANNEL`], and returns its source and contents if they
+    /// are for this node.
     pub fn handle_message<'a>(
         &mut self,
         outbox: &mut Outbox,
         now: Duration,
         sender: NodeId,
         message: &'a [u8],
-    ) -> Result<Option<Delivery<'a>>, PacketError> {
+    ) -> Result<Option<(NodeId, Delivery<'a>)>, PacketError> {
         let (envelope, payload) = postcard::take_from_bytes::<Envelope>(message)?;
         let remaining_nodes = envelope.find_remaining_nodes(sender, self.node);
         if let [next_node, ref later_nodes @ ..] =
@@ -262,11 +281,7 @@ impl Relay {
                 if is_detour {
                     self.follow_detour(now, (source, kind), path);
                 }
-                return Ok(Some(Delivery {
-                    source,
-                    channel,
-                    payload,
-                }));
+                return Ok(Some((source, Delivery::Message { channel, payload })));
             }
             Content::Probe {
                 send_time,
@@ -274,12 +289,12 @@ impl Relay {
             } => {
                 // The two ends' paths differ while their views or their shortcuts do.
                 let key = self.build_key(source, kind);
-                if side_effect == Some(ProbeSideEffect::ReturnPathCheck)
-                    && self.select_path(outbox, now, key).0 != path
-                {
+                let is_overdue = side_effect == Some(ProbeSideEffect::ReturnPathCheck);
+                if is_overdue && self.select_path(outbox, now, key).0 != path {
                     self.start_search(outbox, now, key, None);
                 }
-                send_control(outbox, path, kind, Content::ProbeReply { send_time })
+                send_control(outbox, path, kind, Content::ProbeReply { send_time });
+                return Ok(is_overdue.then_some((source, Delivery::OverdueProbe(kind))));
             }
             Content::ProbeReply { send_time } => {
                 self.searches
@@ -354,6 +369,16 @@ mod tests {
 
     #[test]
     fn overdue_answer_repairs_a_return_path_that_differs_from_the_probed_one() {
+        check_return_path_repair(PathKind::Overlay);
+    }
+
+    #[test]
+    fn overdue_answer_repairs_a_return_path_of_the_other_kind() {
+        check_return_path_repair(PathKind::Direct);
+    }
+
+    /// The client probes a working path of `probed_kind`. The server answers through a lost relay.
+    fn check_return_path_repair(probed_kind: PathKind) {
         let (lost_node, client, server) = (NodeId(0), NodeId(1), NodeId(2));
         let mut nodes = Vec::from_iter((0..5).map(|node| {
             let mut relay = Relay::new(NodeId(node), 4, 1);
@@ -368,7 +393,7 @@ mod tests {
         assert!(uses_lost_node(&mut nodes[2], now));
         let (relay, outbox) = &mut nodes[1];
         assert!(relay.shortcuts.accept_shortcut(now, server));
-        relay.check_path(outbox, now, (server, PathKind::Overlay));
+        relay.check_path(outbox, now, (server, probed_kind));
         for sender in (1..5).cycle().take(1000) {
             now += Duration::from_millis(1);
             let (relay, outbox) = &mut nodes[sender];
@@ -376,7 +401,11 @@ mod tests {
             while let Some((receiver, packet)) = nodes[sender].1.pop() {
                 let (relay, outbox) = &mut nodes[receiver.0 as usize];
                 for (_, message) in split_packet(&packet).flatten() {
-                    (relay.handle_message(outbox, now, NodeId(sender as u32), message)).unwrap();
+                    let delivery =
+                        relay.handle_message(outbox, now, NodeId(sender as u32), message);
+                    if let Some((source, Delivery::OverdueProbe(kind))) = delivery.unwrap() {
+                        relay.check_answer_path(outbox, now, (source, PathKind::Overlay), kind);
+                    }
                 }
             }
         }
