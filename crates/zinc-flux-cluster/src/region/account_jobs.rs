@@ -13,7 +13,7 @@ use zinc_flux_storage::BlobStore;
 
 use super::background_job::JobClass;
 use crate::context::Context;
-use crate::message::{ReadResult, RegionResponse, Response};
+use crate::message::{ReadResult, RegionResponse, Response, get_group_id};
 use crate::request::ReplyTo;
 
 /// The states that one job reads in turn. Further ones go to other jobs, which may run in parallel.
@@ -150,6 +150,12 @@ fn pack_regions(regions: &mut [PackedRegion], store: &BlobStore) {
         tracing::warn!(%error, "idle accounts were not written, and stay in memory");
         regions.iter_mut().for_each(|region| region.result = None);
     }
+}
+
+/// Makes this node's replica of `region` hand over its leadership, and fetch its state again.
+pub(super) fn report_damaged_state(context: &mut Context, region: RegionId, error: &BlobError) {
+    tracing::error!(region = region.0, %error, "the state of an account is unreadable");
+    context.replication.report_damage(get_group_id(region));
 }
 
 pub(super) fn send_cut(context: &mut Context, report: &LazyReport, reader: CutReader) {

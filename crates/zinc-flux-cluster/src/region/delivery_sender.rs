@@ -11,6 +11,7 @@ use zinc_flux_ledger::{
     DeliveryReceipt, RegionId, RegionLeader, RegionPhase, RegionState, StreamId,
 };
 
+use super::account_jobs::report_damaged_state;
 use crate::context::Context;
 use crate::message::{
     AnyRequest, Destination, RegionPeerRequest, RegionResponse, RequestId, RequestResult, Response,
@@ -73,6 +74,11 @@ impl DeliverySender {
                 && let Some(mut batch) =
                     state.build_delivery_batch(stream, session.transmitted_sequence)
             {
+                if let Err(error) = batch.load_states() {
+                    report_damaged_state(context, state.get_id(), &error);
+                    session.retry_time = context.now.monotonic + MAX_RETRY_DELAY;
+                    break;
+                }
                 let (last_sequence, byte_count) =
                     (batch.get_last_sequence(), batch.measure_bytes());
                 session.transmitted_sequence = last_sequence;

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use zinc_flux_ledger::{FrameError, LinkExchange, RegionId, RegionState};
 use zinc_flux_replication::NodeId;
 
+use super::account_jobs::report_damaged_state;
 use crate::context::{Channel, Context};
 use crate::error::PacketError;
 use crate::event::HostEventKind;
@@ -63,6 +64,9 @@ impl FrameRouter {
             let start = messages.len();
             messages.extend([0; FrameAddress::BYTE_COUNT]);
             let Some(outgoing) = exchange.poll_frame(now, state, messages) else {
+                if let Some(error) = exchange.take_read_error() {
+                    report_damaged_state(context, state.get_id(), &error);
+                }
                 return messages.truncate(start);
             };
             let group = get_group_id(outgoing.peer);

@@ -12,6 +12,7 @@ use zinc_flux_ledger::{
     Account, AccountId, AccountLookup, CommandOutcome, Location, Operation, OperationOutput,
     Refusal, RegionContents, RegionId, RegionState, StateEntry,
 };
+use zinc_flux_storage::FileSystem;
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan};
@@ -254,4 +255,45 @@ fn removal_sends_accounts_on_disk_to_the_heir_across_a_failover() {
     assert_eq!(accounts, expected_accounts.collect());
     let verdict = cluster.run_audit(1, false).result.verdict;
     assert_eq!(verdict, AuditVerdict::Balanced);
+}
+
+/// Flips a bit in every sector of the pack files of `node`.
+fn damage_packs(cluster: &TestCluster, node: usize) {
+    let disk = &cluster.nodes[node].disk;
+    for name in disk.list_files().unwrap() {
+        if name.ends_with(".pack") {
+            let size_bytes = disk.open_reader(&name).unwrap().get_size().unwrap() as usize;
+            for offset in (100..size_bytes).step_by(4096) {
+                disk.flip_file_bit(&name, offset);
+            }
+        }
+    }
+}
+
+/// Followers apply a carry without a read, so the next leader is the first to read the account.
+fn check_carry_across_failover_to_damaged_node(to_region: RegionId) {
+    let mut detection_count = 0;
+    for damaged_node in [1, 2] {
+        let mut cluster = start_cluster(|_| {});
+        damage_packs(&cluster, damaged_node);
+        let carry = build_carry(5, to_region);
+        assert_eq!(find_refusal(&mut cluster, REGION_0, carry), None);
+        cluster.kill_node(0);
+        cluster.run_for(Duration::from_secs(10));
+        let replication = cluster.get_core(damaged_node as u32).get_replication();
+        detection_count += replication.get_blob_store().get_damaged_blob_count();
+        assert_eq!(read_account(&mut cluster, to_region, 5), build_account(5));
+        assert_eq!(read_account(&mut cluster, REGION_0, 6), build_account(6));
+    }
+    assert!(detection_count > 0, "no damaged node has read its packs");
+}
+
+#[test]
+fn new_leader_hands_over_if_the_state_of_a_parcel_is_damaged() {
+    check_carry_across_failover_to_damaged_node(REGION_1);
+}
+
+#[test]
+fn new_leader_hands_over_if_the_state_of_a_delivery_is_damaged() {
+    check_carry_across_failover_to_damaged_node(DISTANT_REGION);
 }

@@ -26,6 +26,7 @@ use smallvec::SmallVec;
 pub use status::LinkStatus;
 pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
+use zinc_flux_blob::BlobError;
 use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
 use crate::state::Link;
@@ -76,6 +77,7 @@ pub struct LinkExchange {
     idle_until: Option<Duration>,
     /// The next link that `poll_frame` examines.
     poll_cursor: usize,
+    read_error: Option<Box<BlobError>>,
 }
 
 impl LinkExchange {
@@ -102,6 +104,7 @@ impl LinkExchange {
             spare_output: Vec::new(),
             may_have_urgent_input: false,
             idle_until: None,
+            read_error: None,
             poll_cursor: 0,
         }
     }

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use zinc_flux_blob::BlobError;
+
 use super::frame::Frame;
 use super::{LinkExchange, LinkSession};
 use crate::codec::{write_index, write_value};
@@ -68,8 +70,13 @@ impl LinkExchange {
                 continue;
             }
             let is_retransmission = is_probe && session.is_answer_expected;
-            self.write_frame(now, state, index, is_probe, output);
+            let result = self.write_frame(now, state, index, is_probe, output);
             let session = &mut self.links[index];
+            if let Err(error) = result {
+                (session.release_time, session.probe_time) = (None, Some(now + PROBE_INTERVAL));
+                self.read_error = Some(error.into());
+                continue;
+            }
             if is_probe {
                 let jitter = Duration::from_micros(self.random.u64(..MAX_PROBE_JITTER_US));
                 (session.probe_time, session.is_answer_expected) =
@@ -96,6 +103,13 @@ impl LinkExchange {
         None
     }
 
+    /// Removes the error with which [`poll_frame`](Self::poll_frame) has failed to read the state of a
+    /// parcel. That link transmits nothing while the state is unreadable.
+    pub fn take_read_error(&mut self) -> Option<BlobError> {
+        self.read_error.take().map(|error| *error)
+    }
+
+    /// After an error, it has changed neither `output` nor the link's session.
     fn write_frame(
         &mut self,
         now: Duration,
@@ -103,13 +117,13 @@ impl LinkExchange {
         index: usize,
         is_probe: bool,
         output: &mut Vec<u8>,
-    ) {
+    ) -> Result<(), BlobError> {
         let session = &mut self.links[index];
         let base_distance = session.committed.sent_sequence - session.transmitted_sequence;
         let is_full = session.is_full_frame_due || (base_distance > 0 && !self.config.delta_frames);
         let sections =
             if is_full || session.committed.last_parcel_sequence > session.transmitted_sequence {
-                session.encode_state_sections(state, &state.links[index], is_full)
+                session.encode_state_sections(state, &state.links[index], is_full)?
             } else {
                 StateSections::default()
             };
@@ -168,6 +182,7 @@ impl LinkExchange {
             session.is_halo_due,
         ) = (false, false, false);
         session.release_time = None;
+        Ok(())
     }
 }
 
@@ -177,7 +192,7 @@ impl LinkSession {
         state: &RegionState,
         link: &Link,
         is_full: bool,
-    ) -> StateSections {
+    ) -> Result<StateSections, BlobError> {
         let mut sections = StateSections::default();
         let parcel_base = if is_full {
             (link.outbound.counters.lanes).encode_section(&mut sections.full_lanes);
@@ -189,6 +204,7 @@ impl LinkSession {
             .parcels
             .partition_point(|parcel| parcel.sequence <= parcel_base);
         for parcel in link.parcels.range(first_parcel..) {
+            parcel.account.state.load()?;
             write_value(parcel, &mut sections.parcels);
         }
         if self.is_full_frame_due {
@@ -197,7 +213,7 @@ impl LinkSession {
                 write_value(&entry, &mut sections.registry);
             }
         }
-        sections
+        Ok(sections)
     }
 
     /// Returns whether a frame is due, and otherwise sets the time at which a held one will be.

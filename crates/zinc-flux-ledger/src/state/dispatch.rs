@@ -6,6 +6,7 @@ mod payments;
 
 pub(super) use self::payments::PaymentRun;
 use serde::{Deserialize, Serialize};
+use zinc_flux_blob::BlobError;
 
 use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
 use super::departures::to_pointer_version;
@@ -44,6 +45,16 @@ impl DeliveryBatch {
             deliveries: Vec::new(),
             ..*self
         }
+    }
+
+    /// Reads the states of its accounts that are on disk. The batch can be serialized only after that.
+    pub fn load_states(&self) -> Result<(), BlobError> {
+        for delivery in &self.deliveries {
+            if let Payload::Account(_, account) = &delivery.payload {
+                account.state.load()?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the sequence number of the last delivery.

@@ -6,7 +6,7 @@ use zinc_flux_ledger::RegionId;
 use super::RegionHost;
 use crate::context::Context;
 use crate::message::get_group_id;
-use crate::region::account_jobs::{AccountJob, LoadUse, send_cut};
+use crate::region::account_jobs::{AccountJob, LoadUse, report_damaged_state, send_cut};
 
 impl RegionHost {
     /// Does the work of every job in place. Returns whether there was any.
@@ -89,13 +89,12 @@ impl RegionHost {
         region: RegionId,
         error: &BlobError,
     ) {
-        tracing::error!(region = region.0, %error, "the state of an account is unreadable");
         let group = get_group_id(region);
         if let Some(leadership) = self.mark_leader_dirty(region) {
             for reply_to in leadership.writes.state_gate.take_origins() {
                 context.redirect_origin(reply_to, group);
             }
         }
-        context.replication.report_damage(group);
+        report_damaged_state(context, region, error);
     }
 }
