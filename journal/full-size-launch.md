@@ -31,7 +31,7 @@ In run 2, two surviving machines had syncs of 1 to 3.5 s. About 15% of the comma
 has two voters, so it commits at the speed of the slower one, and its repair waits for those commits. `zone_loss.toml` with a `disk_latency` fault of 1.2 s
 on one surviving machine reproduces it on one host: commands are shed, and the restoration takes 27.6 s.
 
-The number of leader changes is unexplained. On one host, the launch of Zirconia has none.
+The causes of the leader changes were not recorded; [a later run](peak-evening.md#answers) has the likely ones. On one host, the launch of Zirconia has none.
 
 ### Breakdown of run 1
 
