@@ -59,3 +59,13 @@ Every machine was short of CPU, so there is no meaningful tail.
 
 I first blamed the world-wide transfers, which run 4 ruled out, and then the players' launch, which run 6 ruled out as the only cause. Whether
 earlier builds collapse on these machines is unknown: `thousand_nodes.toml`, which passed, has 6,000 regions and no offline accounts.
+
+## Second series
+
+### Questions
+
+The collapse needs the full size, because the directory's and the registry's traffic grow with nodes times regions. A build that counts every message by kind runs on the same 29 machines.
+
+4. Which messages make up the 634,000 per second at 600 commands/s, and which of them begin the collapse?
+5. Which of the conditions of a repair holds for the thousands of repairs?
+6. Does the world run once the moves off slow machines are switched off?
