@@ -24,6 +24,17 @@ impl Now {
     }
 }
 
+/// Where the physics of a node's regions runs. All nodes of a world have the same role.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// The node's own process ticks the regions that it leads.
+    #[default]
+    Embedded,
+    /// The node runs no physics, and leases the regions that it leads to remote hosts.
+    Storage,
+}
+
 /// The identity and settings of one node process.
 #[derive(Clone, Debug)]
 pub struct CoreConfig {
@@ -33,6 +44,10 @@ pub struct CoreConfig {
     pub is_successor: bool,
     /// This node's ID.
     pub node_id: NodeId,
+    /// Where the physics runs.
+    pub role: NodeRole,
+    /// The hash of a token that remote hosts may use besides those of the directory.
+    pub bootstrap_token_hash: Option<[u8; 32]>,
     /// The source of all randomness. It must differ on every start, because incarnation,
     /// replica and request IDs derive from it.
     pub seed: u64,
@@ -85,6 +100,8 @@ impl CoreConfig {
             world_id,
             is_successor: false,
             node_id,
+            role: NodeRole::Embedded,
+            bootstrap_token_hash: None,
             seed,
             seed_peers: BTreeMap::new(),
             peer_address: String::new(),

@@ -15,6 +15,7 @@ use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
+use crate::host_sessions::HostSessions;
 use crate::legacy::SealRecords;
 use crate::metrics::CoreMetrics;
 use crate::region::{AccountCache, AccountJobs};
@@ -75,6 +76,7 @@ pub(crate) struct Context {
     pub(crate) seal_records: SealRecords,
     pub(crate) outbound_requests: OutboundRequests,
     pub(crate) inbound_requests: InboundRequests,
+    pub(crate) host_sessions: HostSessions,
     pub(crate) events: VecDeque<HostEvent>,
     pub(crate) account_cache: AccountCache,
     pub(crate) account_jobs: AccountJobs,

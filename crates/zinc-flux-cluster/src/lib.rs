@@ -16,6 +16,8 @@ mod error;
 mod event;
 mod format_gate;
 mod histogram;
+#[allow(dead_code, reason = "leases are incomplete")]
+mod host_sessions;
 mod legacy;
 mod local_regions;
 mod message;
@@ -29,18 +31,19 @@ mod route;
 mod state_decoder;
 
 pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost, estimate_flat_cost};
-pub use config::{CoreConfig, Now, Tuning};
+pub use config::{CoreConfig, NodeRole, Now, Tuning};
 pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
+pub use host_sessions::{SessionId, SessionOutput, hash_secret};
 pub use message::{
     AccountLocation, AccountSummary, CellRange, CellSample, ChangeCursor, ChangeSet,
-    CommandOverload, DegradedLink, DuplicateAccount, MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT,
-    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, Read, ReadResult,
-    RegionRequest, RegionResponse, RegionStatus, Request, RequestError, RequestId, RequestResult,
-    Response, ShardId, ShardStatus,
+    CommandOverload, DegradedLink, DuplicateAccount, HostDescriptor, HostId,
+    MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, Read, ReadResult, RegionRequest, RegionResponse, RegionStatus,
+    Request, RequestError, RequestId, RequestResult, Response, ShardId, ShardStatus,
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;

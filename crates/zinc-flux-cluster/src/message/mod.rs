@@ -5,6 +5,8 @@
 mod account;
 mod control;
 mod error;
+#[allow(dead_code, reason = "the senders of some messages are incomplete")]
+pub(crate) mod host;
 pub(crate) mod peer;
 mod read_batch;
 mod region;
@@ -24,6 +26,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 pub use account::*;
 pub use control::*;
 pub use error::*;
+pub use host::{HostDescriptor, HostId};
 pub use read_batch::*;
 pub use region::*;
 pub use region_status::*;
@@ -143,7 +146,7 @@ pub enum Response {
 pub type RequestResult = Result<Response, RequestError>;
 
 /// Which node serves a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Destination {
     /// This node.
     Local,

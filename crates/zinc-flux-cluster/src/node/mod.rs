@@ -7,6 +7,7 @@ mod dispatch;
 mod host;
 mod idle;
 mod membership;
+mod sessions;
 mod submission;
 
 use std::collections::VecDeque;
@@ -87,6 +88,7 @@ impl NodeCore {
             routes: Default::default(),
             seal_records: SealRecords::new(&node_values),
             inbound_requests: Default::default(),
+            host_sessions: Default::default(),
             events: Default::default(),
             account_cache: Default::default(),
             account_jobs: Default::default(),

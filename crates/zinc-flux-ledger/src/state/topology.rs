@@ -35,7 +35,7 @@ pub enum RegionPhase {
 }
 
 /// The state of one end of a border.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BorderState {
     /// It accepts sends and carries.
     Open,
