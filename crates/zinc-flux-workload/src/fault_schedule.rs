@@ -116,7 +116,10 @@ impl FaultSchedule {
             step_count: 0,
             actions: VecDeque::new(),
             conditions: Conditions::default(),
-            nodes: vec![NodeFaultCounts::default(); plan.workload.deployment.node_count as usize],
+            nodes: vec![
+                NodeFaultCounts::default();
+                plan.workload.deployment.get_process_count() as usize
+            ],
             plan: plan.clone(),
         };
         for (fault_index, fault) in plan.workload.faults.iter().enumerate() {

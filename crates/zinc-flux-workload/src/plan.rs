@@ -143,15 +143,21 @@ impl Plan {
         match self.workload.deployment.initial_placement {
             InitialPlacement::RowMajorBlocks => Vec::new(),
             InitialPlacement::RoundRobin => (self.list_regions())
-                .map(|region| NodeId(self.get_initial_leader(region)))
+                .map(|region| NodeId(region.0 % self.workload.deployment.get_member_count()))
                 .collect(),
         }
     }
 
-    /// Lists each region of `deployment.pins` with its leader.
+    /// Lists each region of `deployment.pins` with its leader. With storage nodes, `node_index` selects
+    /// one of them, modulo their number.
     pub fn list_pins(&self) -> impl Iterator<Item = (RegionId, NodeId)> {
-        (self.workload.deployment.pins.iter())
-            .map(|pin| (self.grid.get_region_id(pin.region), NodeId(pin.node_index)))
+        let member_count = self.workload.deployment.get_member_count();
+        (self.workload.deployment.pins.iter()).map(move |pin| {
+            (
+                self.grid.get_region_id(pin.region),
+                NodeId(pin.node_index % member_count),
+            )
+        })
     }
 
     /// Returns the index of the first leader of `region`, unless the directory packs the world.
@@ -255,12 +261,16 @@ impl Plan {
             Some(FaultTarget::NodeRange([first, last])) => (first..=last).contains(&node),
             Some(FaultTarget::MachineIndex(index)) => deployment.get_machine_index(node) == index,
             Some(FaultTarget::RackIndex(index)) => deployment.get_rack_index(node) == Some(index),
-            Some(FaultTarget::OwnerOfRegion(_)) => leader.is_none_or(|leader| leader == node),
+            Some(FaultTarget::OwnerOfRegion(_)) => {
+                leader.map_or(node < deployment.node_count, |leader| leader == node)
+            }
             Some(FaultTarget::MachineOfRegion(_)) => leader.is_none_or(|leader| {
                 deployment.get_machine_index(leader) == deployment.get_machine_index(node)
             }),
         };
-        (0..deployment.node_count).filter(is_target).collect()
+        (0..deployment.get_process_count())
+            .filter(is_target)
+            .collect()
     }
 
     /// Returns the definition of `region`, with the workload's escrow bounds.

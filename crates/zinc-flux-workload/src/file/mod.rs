@@ -3,6 +3,7 @@
 //! Invariant: a [`Workload`] that passed [`Workload::validate`] can be planned and run without a
 //! panic, so the other modules do not repeat its range checks.
 
+mod deployment;
 mod fault;
 mod overrides;
 mod validation;
@@ -10,6 +11,7 @@ mod validation;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::CheckpointMode;
 
+pub use deployment::{Deployment, InitialPlacement, Pin};
 pub use fault::{Fault, FaultKind, FaultTarget, NetworkDegradation};
 pub use overrides::apply_override;
 
@@ -112,62 +114,6 @@ pub struct RunSettings {
     pub audit_interval_s: f64,
     /// Label copied to the report.
     pub scale: Option<String>,
-}
-
-/// The `[deployment]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Deployment {
-    /// Number of nodes: 1, or at least 3.
-    pub node_count: u32,
-    /// Consecutive nodes that form one machine.
-    pub nodes_per_machine: u32,
-    /// Consecutive machines that form one rack.
-    pub machines_per_rack: Option<u32>,
-    /// Assignment of the first leaders.
-    pub initial_placement: InitialPlacement,
-    /// Round trip injected between machines that share a host.
-    pub round_trip_ms: Option<f64>,
-    /// The regions whose leader the directory does not choose.
-    #[serde(default)]
-    pub pins: Vec<Pin>,
-}
-
-/// One element of `deployment.pins`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Pin {
-    /// The region, which is moved and pinned right after the world's creation.
-    pub region: Coordinates,
-    /// Its leader.
-    pub node_index: u32,
-}
-
-impl Deployment {
-    /// Returns the number of machines.
-    pub fn get_machine_count(&self) -> u32 {
-        self.node_count.div_ceil(self.nodes_per_machine)
-    }
-
-    /// Returns the machine that contains `node`.
-    pub fn get_machine_index(&self, node: u32) -> u32 {
-        node / self.nodes_per_machine
-    }
-
-    /// Returns the rack that contains `node`, if the deployment has racks.
-    pub fn get_rack_index(&self, node: u32) -> Option<u32> {
-        Some(self.get_machine_index(node) / self.machines_per_rack?)
-    }
-}
-
-/// How regions are assigned to their first leaders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum InitialPlacement {
-    /// The directory chooses: each node leads a block of consecutive regions, unless it packs them.
-    RowMajorBlocks,
-    /// Region `r` is led by node `r % node_count`.
-    RoundRobin,
 }
 
 /// The `[world]` table.

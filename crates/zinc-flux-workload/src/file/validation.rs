@@ -122,14 +122,28 @@ impl Workload {
             TIME_RANGE,
         )?;
         require_within("node_count", node_count, 1..=100_000)?;
-        require(node_count != 2, "node_count", node_count, "1 or at least 3")?;
+        let (member_key, member_count) = match deployment.storage_node_count {
+            Some(count) => ("storage_node_count", count),
+            None => ("node_count", node_count),
+        };
+        require_within(
+            "storage_node_count",
+            deployment.storage_node_count.unwrap_or(1),
+            1..=10_000,
+        )?;
+        require(
+            member_count != 2,
+            member_key,
+            member_count,
+            "1 or at least 3",
+        )?;
         require_within(
             "nodes_per_machine",
             deployment.nodes_per_machine,
             1..=100_000,
         )?;
         require(
-            node_count == 1 || deployment.get_machine_count() >= 3,
+            member_count == 1 || deployment.get_machine_count() >= 3,
             "nodes_per_machine",
             deployment.nodes_per_machine,
             &format!("small enough that node_count {node_count} spans 3 machines"),
@@ -318,10 +332,10 @@ impl Workload {
             0.0..=self.run.warmup_s + self.run.duration_s,
         )?;
         require(
-            !players.sends_through_followers || self.deployment.node_count > 1,
+            !players.sends_through_followers || self.deployment.get_member_count() > 1,
             "sends_through_followers",
             true,
-            "false if node_count is 1",
+            "false if the cluster has one node",
         )?;
         require_within("quiet_groups (count)", players.quiet_groups.len(), 0..=100)?;
         let mut names = BTreeSet::new();
@@ -345,11 +359,12 @@ impl Workload {
     }
 
     fn validate_node_range(&self, key: &str, range: [u32; 2]) -> Validation {
-        require_subrange(key, range, 0..=self.deployment.node_count - 1)
+        require_subrange(key, range, 0..=self.deployment.get_process_count() - 1)
     }
 
     fn validate_fault_target(&self, fault: &Fault) -> Validation {
-        let last_node = self.deployment.node_count - 1;
+        let last_node = self.deployment.get_process_count() - 1;
+        let last_machine = self.deployment.get_machine_count() - 1;
         let is_partition = matches!(
             fault.kind,
             FaultKind::Partition { .. } | FaultKind::OneWayPartition { .. }
@@ -382,13 +397,11 @@ impl Workload {
         match target {
             FaultTarget::NodeIndex(node) => require_within("node_index", node, 0..=last_node),
             FaultTarget::NodeRange(range) => self.validate_node_range("node_range", range),
-            FaultTarget::MachineIndex(machine) => require_within(
-                "machine_index",
-                machine,
-                0..=self.deployment.get_machine_index(last_node),
-            ),
-            FaultTarget::RackIndex(rack) => match self.deployment.get_rack_index(last_node) {
-                Some(last_rack) => require_within("rack_index", rack, 0..=last_rack),
+            FaultTarget::MachineIndex(machine) => {
+                require_within("machine_index", machine, 0..=last_machine)
+            }
+            FaultTarget::RackIndex(rack) => match self.deployment.machines_per_rack {
+                Some(length) => require_within("rack_index", rack, 0..=last_machine / length),
                 None => require(
                     false,
                     "rack_index",

@@ -96,7 +96,7 @@ impl BreakdownMeter {
                 .list_regions()
                 .map(|_| RegionTicks::default())
                 .collect(),
-            nodes: vec![NodeTotals::default(); deployment.node_count as usize],
+            nodes: vec![NodeTotals::default(); deployment.get_process_count() as usize],
             machines: vec![create_histograms(); deployment.get_machine_count() as usize],
             seconds: Series::new(plan, LatencyHistogram::create_coarse()),
             hardware: None,
@@ -283,13 +283,12 @@ impl BreakdownMeter {
         let calculate_rate =
             |total: f64| divide(calculate_mean(total) * 1e6, self.measure_window_us());
         let sum = |counter: fn(&NodeTotals) -> f64| -> f64 {
-            let machines = self
-                .nodes
-                .chunks(self.deployment.nodes_per_machine as usize);
+            let is_selected =
+                |node| (indexes.binary_search(&self.deployment.get_machine_index(node))).is_ok();
             let selected = (0..)
-                .zip(machines)
-                .filter(|(index, _)| indexes.binary_search(index).is_ok());
-            selected.flat_map(|(_, nodes)| nodes).map(counter).sum()
+                .zip(&self.nodes)
+                .filter(|&(node, _)| is_selected(node));
+            selected.map(|(_, totals)| counter(totals)).sum()
         };
         let ticks = &histograms[WHOLE_TICK];
         MachineBreakdown {

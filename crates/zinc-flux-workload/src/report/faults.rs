@@ -46,6 +46,9 @@ pub struct FaultReport {
     /// The same for the regions at the workload's highest tick rate.
     #[serde(default)]
     pub fast_failover_ms: Latency,
+    /// For those regions, the time from the start of the pause until the next committed tick.
+    #[serde(default)]
+    pub fast_resume_ms: Latency,
     /// The latency of the commands that were pending during the fault or its recovery.
     #[serde(default)]
     pub command_latency_ms: Latency,
@@ -68,6 +71,7 @@ struct FaultMeter {
     max_pause_us: u64,
     catch_up_us: u64,
     failovers: Vec<Pause>,
+    fast_resume_latency: LatencyHistogram,
     command_latency: LatencyHistogram,
     unaffected_latency: LatencyHistogram,
 }
@@ -94,6 +98,7 @@ impl FaultMeters {
                 max_pause_us: 0,
                 catch_up_us: 0,
                 failovers: Vec::new(),
+                fast_resume_latency: LatencyHistogram::default(),
                 command_latency: LatencyHistogram::default(),
                 unaffected_latency: LatencyHistogram::default(),
             });
@@ -127,6 +132,15 @@ impl FaultMeters {
             let belongs_to_next_fault = pause.end_us > meter.next_fault_us
                 && pause.start_us + IN_FLIGHT_TICK_US > meter.next_fault_us;
             let interval_us = &meter.interval_us;
+            if let Some(takeover) = pause.takeover.filter(|_| pause.is_fast)
+                && meter.fault.nodes.contains(&takeover.replaced_leader)
+                && pause.end_us > interval_us.start
+                && takeover.start_us < interval_us.end
+                && !belongs_to_next_fault
+            {
+                (meter.fast_resume_latency)
+                    .record_sample(pause.end_us - takeover.start_us.max(interval_us.start));
+            }
             if pause.end_us > interval_us.start
                 && pause.start_us < interval_us.end
                 && !belongs_to_next_fault
@@ -219,6 +233,7 @@ impl FaultMeter {
             max_region_pause_ms: to_milliseconds(self.max_pause_us),
             failover_ms: self.measure_failovers(has_quorum),
             fast_failover_ms: self.measure_failovers(|pause| pause.is_fast && has_quorum(pause)),
+            fast_resume_ms: self.fast_resume_latency.calculate_percentiles(),
             command_latency_ms: self.command_latency.calculate_percentiles(),
             catch_up_ms: to_milliseconds(self.catch_up_us),
             replica_restoration_ms: self

@@ -119,7 +119,7 @@ impl Meters {
             node_samples: LatestSamples::default(),
             client_samples: LatestSamples::default(),
             resources: ResourceMeter::new(
-                workload.deployment.node_count,
+                workload.deployment.get_process_count(),
                 Series::new(&plan, SecondReport::default()),
             ),
             leader_change_pauses: LatencyHistogram::default(),

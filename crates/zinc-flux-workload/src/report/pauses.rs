@@ -27,6 +27,15 @@ pub(super) struct Pause {
     pub replaced_leader: Option<u32>,
     /// Whether the region ticks at the workload's highest rate.
     pub is_fast: bool,
+    /// The leader change that precedes it, if the pause ends with the new leader's first committed tick.
+    pub takeover: Option<Takeover>,
+}
+
+/// The start of a pause that a leader change has ended.
+#[derive(Clone, Copy)]
+pub(super) struct Takeover {
+    pub start_us: u64,
+    pub replaced_leader: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +69,8 @@ pub(super) struct PauseFinder {
     next_frame: Option<u64>,
     acquisition_us: u64,
     release_us: u64,
+    /// The first leader change since the latest committed tick.
+    takeover: Option<Takeover>,
 }
 
 fn can_disable_leader(plan: &Plan, fault: &FaultObservation) -> bool {
@@ -89,6 +100,7 @@ impl PauseFinder {
             next_frame: Some(0),
             acquisition_us: 0,
             release_us: u64::MAX,
+            takeover: None,
         }
     }
 
@@ -229,9 +241,21 @@ impl PauseFinder {
         }
         start_us = start_us.max(self.proof_us);
         self.proof_us = self.proof_us.max(end_us);
+        let takeover = match leader_event {
+            LeaderEvent::Acquired { .. } if start_us < end_us => {
+                self.takeover.get_or_insert(Takeover {
+                    start_us,
+                    replaced_leader: previous_leader,
+                });
+                None
+            }
+            LeaderEvent::Committed { .. } => self.takeover.take(),
+            _ => None,
+        };
         (start_us < end_us).then(|| Pause {
             start_us,
             end_us,
+            takeover,
             replaced_leader: matches!(leader_event, LeaderEvent::Acquired { .. })
                 .then_some(previous_leader),
             is_fast: plan.schedule.find_due_frame(self.region, due_frame + 1) == due_frame + 1,

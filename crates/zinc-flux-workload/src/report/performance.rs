@@ -21,6 +21,10 @@ pub struct Performance {
     pub transfers_per_s: f64,
     /// User plus system CPU of all node processes.
     pub cpu_cores: f64,
+    /// The share of `cpu_cores` in remote hosts; `None` in the embedded mode.
+    pub host_cpu_cores: Option<f64>,
+    /// The share of `cpu_cores` in storage nodes; `None` in the embedded mode.
+    pub storage_cpu_cores: Option<f64>,
     /// The share of `cpu_cores` that generates and records the ticks' load.
     pub generator_cpu_cores: f64,
     /// User plus system CPU of the players and their clients, which `cpu_cores` excludes.
@@ -109,8 +113,11 @@ impl PerformanceMeter {
             frames: plan.schedule.to_frame(start)..plan.schedule.to_frame(end),
             totals: Performance::default(),
             on_time_tick_count: 0,
-            node_cpu_us: vec![0.0; plan.workload.deployment.node_count as usize],
-            node_lock_hold_counts: vec![[0.0; 2]; plan.workload.deployment.node_count as usize],
+            node_cpu_us: vec![0.0; plan.workload.deployment.get_process_count() as usize],
+            node_lock_hold_counts: vec![
+                [0.0; 2];
+                plan.workload.deployment.get_process_count() as usize
+            ],
             border_latency: LatencyHistogram::default(),
             sender_latencies: vec![LatencyHistogram::create_coarse(); plan.world.regions.len()],
             staleness: LatencyHistogram::default(),
@@ -219,10 +226,13 @@ impl PerformanceMeter {
                     .count()
             })
             .sum();
-        let totals = self.totals;
+        let (totals, deployment) = (self.totals, &plan.workload.deployment);
+        let host_count = (deployment.storage_node_count).map(|_| deployment.node_count as usize);
         Performance {
             transfers_per_s: to_rate(totals.transfers_per_s),
             cpu_cores: node_cores().sum(),
+            host_cpu_cores: host_count.map(|count| node_cores().take(count).sum()),
+            storage_cpu_cores: host_count.map(|count| node_cores().skip(count).sum()),
             generator_cpu_cores: to_rate(totals.generator_cpu_cores),
             client_cpu_cores: to_rate(totals.client_cpu_cores),
             max_generator_delay_ms: totals.max_generator_delay_ms,

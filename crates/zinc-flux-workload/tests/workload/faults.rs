@@ -159,3 +159,32 @@ fn cpu_steal_takes_its_share_of_each_machine_in_bounded_pauses() {
         assert!(pauses[2].last().unwrap().end <= Duration::from_secs(601));
     }
 }
+
+#[test]
+fn storage_nodes_follow_the_hosts_and_share_their_racks() {
+    let plan = build_plan(&[
+        "deployment={node_count=12, storage_node_count=6, nodes_per_machine=2, machines_per_rack=2, initial_placement='round_robin'}",
+        "faults=[{at_s=1, kind='machine_loss', rack_index=1}, {at_s=1, kind='machine_loss', machine_index=5}, {at_s=1, kind='machine_loss', owner_of_region=[0, 0]}, {at_s=1, kind='machine_loss', node_index=17}]",
+    ]);
+    let targets = (plan.workload.faults.iter()).map(|fault| plan.list_target_nodes(fault, None));
+    assert_eq!(
+        Vec::from_iter(targets),
+        [
+            vec![4, 5, 6, 7, 13, 16],
+            vec![10, 11, 17],
+            Vec::from_iter(0..12),
+            vec![17]
+        ]
+    );
+    let deployment = &plan.workload.deployment;
+    let node_ids = [11, 12, 17].map(|node| deployment.find_node_id(node).map(|id| id.0));
+    assert_eq!(node_ids, [None, Some(0), Some(5)]);
+    assert!(plan.list_requested_leaders().iter().all(|node| node.0 < 6));
+}
+
+#[test]
+fn storage_nodes_of_one_host_span_three_machines() {
+    let plan = build_plan(&["deployment.node_count=1", "deployment.storage_node_count=3"]);
+    let machines = [1, 2, 3].map(|node| plan.workload.deployment.get_machine_index(node));
+    assert_eq!(machines, [0, 1, 2]);
+}
