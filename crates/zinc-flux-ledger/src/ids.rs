@@ -61,6 +61,11 @@ define_id! {
     OfferId(u64)
 }
 
+define_id! {
+    /// A process that runs regions without storing them. It is drawn at random on each start.
+    HostId(u64)
+}
+
 /// A world. It is drawn at random on creation and on restore, and printed as a UUID.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -10,6 +10,7 @@
 //! | [`RegionLeader`] | The leader | Speculative state; produces records |
 //! | [`OpenTick`] | The host | One tick's reads and writes; owns the leader meanwhile |
 //! | [`LinkExchange`] | The leader | Frames to and from the neighbors |
+//! | [`LinkInbox`] | The exchange, or a remote host | What the frames have delivered to the leader |
 
 pub mod audit;
 mod balances;
@@ -23,6 +24,7 @@ mod exchange;
 mod fields;
 mod halo;
 mod ids;
+mod input_tags;
 mod key_sequence;
 mod leader;
 pub mod limits;
@@ -34,6 +36,7 @@ mod state;
 mod state_entry;
 mod tick;
 mod trade;
+mod validation;
 pub mod world;
 
 pub use balances::Balances;
@@ -44,12 +47,14 @@ pub use config::LedgerConfig;
 pub use definition::*;
 pub use error::WriteError;
 pub use exchange::{
-    DeferrableRecord, FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame,
+    DeferrableRecord, FrameError, FrameReceipt, InputError, LinkExchange, LinkInbox, LinkInput,
+    LinkStatus, OutgoingFrame, TickOutput, TickReport,
 };
 pub use fields::{
     CheckpointCause, CoverError, FAILOVER_REWIND_REASON, Flux, FrequentCheckpoint, LoggedColumn,
 };
 pub use ids::*;
+pub use input_tags::InputTags;
 pub use key_sequence::KeySequence;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use quantity::{CheckpointMode, QuantityDefinition};
@@ -57,7 +62,7 @@ pub use state::{
     AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence, AccountState,
     AccountTable, AccountTrace, AppliedRecord, Arrival, BorderState, Cut, CutError, CutMarker,
     DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts, EvictedCommands, FrozenFeeds,
-    HaltCause, HistoryContext, HistoryReceipts, KnownAccount, LazyReport, LazySnapshot,
+    HaltCause, HistoryContext, HistoryReceipts, KnownAccount, LazyReport, LazySnapshot, Lease,
     LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError, Occupancy,
     PackedAccounts, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState,
     Removal, SettledCut, StepPosition, StreamId,
@@ -65,3 +70,4 @@ pub use state::{
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};
 pub use trade::*;
+pub use validation::ForwardedValues;

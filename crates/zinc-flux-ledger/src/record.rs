@@ -260,6 +260,8 @@ pub(crate) enum Event {
     SetCheckpointModes(u64, Vec<(QuantityId, CheckpointMode)>),
     /// Like `SettleEpoch`, in a world of this many regions.
     SettleEpochAmong(u64, u32),
+    /// All later records, up to the next such event, come from this remote host.
+    Lease(Option<crate::HostId>),
 }
 
 impl<'a> Entry<'a> {

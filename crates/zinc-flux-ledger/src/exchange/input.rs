@@ -43,6 +43,8 @@ pub(crate) struct Acknowledgement {
     pub sequence: u64,
     /// Valid if `sequence` is above the logged acknowledgement.
     pub totals: EncodedTotals,
+    /// Its input tag on a remote host, and otherwise 0.
+    pub tag: u64,
 }
 
 impl Acknowledgement {
@@ -82,6 +84,9 @@ pub(crate) struct ReceivedTransfers {
     /// Whether `lanes` counts from zero, as after a full frame, and so includes applied transfers.
     pub is_cumulative: bool,
     pub parcels: Vec<Parcel>,
+    /// On a remote host, the input tag of the counters at `sequence`, and the sum of the parcels' tags.
+    pub counter_tag: u64,
+    pub parcel_tag_sum: u64,
 }
 
 impl ReceivedTransfers {
@@ -98,6 +103,7 @@ impl ReceivedTransfers {
     pub fn clear(&mut self) {
         self.clear_lanes();
         self.parcels.clear();
+        self.parcel_tag_sum = 0;
     }
 
     pub fn clear_lanes(&mut self) {
@@ -105,9 +111,20 @@ impl ReceivedTransfers {
         self.is_cumulative = false;
     }
 
+    /// Advances to `sequence`. With `is_cumulative`, `section` replaces the lanes.
+    pub fn add_lanes(&mut self, sequence: u64, section: &[u8], is_cumulative: bool) {
+        if is_cumulative {
+            self.lanes.clear();
+            self.is_cumulative = true;
+        }
+        self.sequence = sequence;
+        self.lanes.add_section(section);
+    }
+
     /// Moves the transfers of `later`, which directly follow these, to the end.
     pub fn append(&mut self, later: &mut Self) {
-        self.sequence = later.sequence;
+        (self.sequence, self.counter_tag) = (later.sequence, later.counter_tag);
+        self.parcel_tag_sum = self.parcel_tag_sum.wrapping_add(later.parcel_tag_sum);
         self.is_cumulative |= later.is_cumulative;
         if later.is_cumulative || self.lanes.as_section().is_empty() {
             std::mem::swap(&mut self.lanes, &mut later.lanes);

@@ -4,7 +4,9 @@
 //! counters. Any frame may therefore be lost, duplicated, delayed or reordered, or come from a
 //! deposed leader, without a transfer being lost or applied twice.
 
+mod forwarding;
 mod frame;
+mod inbox;
 mod input;
 mod lanes;
 mod receive;
@@ -15,50 +17,50 @@ mod tick_output;
 mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+pub use forwarding::{InputError, LinkInput};
+pub use inbox::LinkInbox;
 pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
 pub(crate) use lanes::{weigh_amount, weigh_block};
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
+pub(crate) use session::LinkConditions;
 use session::LinkSession;
 use smallvec::SmallVec;
 pub use status::LinkStatus;
-pub(crate) use tick_output::{LinkOutput, TickOutput};
+pub(crate) use tick_output::{LimitedLinks, LinkOutput};
+pub use tick_output::{TickOutput, TickReport};
 pub use transmit::OutgoingFrame;
 use zinc_flux_blob::BlobError;
 use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
 use crate::state::Link;
-use crate::{
-    CutMarker, LedgerConfig, LinkId, QuantityDefinition, RegionId, RegionLeader, RegionState,
-    TickRate,
-};
+use crate::{CutMarker, LedgerConfig, LinkId, RegionId, RegionState, TickRate};
 
 /// Proof that a record has no command, parcel or event other than a marker. Its frames can leave
 /// before the leader's [`RegionState`] applies it, because they need nothing else from that state.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeferrableRecord {
     /// The tick number and the marker after the record.
     pub(crate) tick: u64,
     pub(crate) marker: CutMarker,
 }
 
-/// The volatile link state of one region's leader. Create and drop it with the [`RegionLeader`].
+/// The volatile link state of one region's leader. Create and drop it with the
+/// [`RegionLeader`](crate::RegionLeader). It dereferences to its [`LinkInbox`].
 ///
 /// Call [`poll_frame`](Self::poll_frame) until it returns `None` after creation, after applying
 /// records or handling frames, and at [`get_next_timeout`](Self::get_next_timeout).
 pub struct LinkExchange {
     config: LedgerConfig,
     random: fastrand::Rng,
-    pub(crate) links: Vec<LinkSession>,
+    inbox: LinkInbox,
+    drained: forwarding::DrainedInput,
     /// The neighbor of each link.
     peers: SmallVec<[RegionId; 8]>,
     link_version: u64,
-    /// The marker with the highest epoch among the received frames.
-    pub(crate) marker: CutMarker,
-    /// The longest quantity registry that a neighbor has sent, with its bounds, if it exceeded ours.
-    pub(crate) peer_registry: Vec<(QuantityDefinition, u64)>,
     /// The log index, tick number and marker of the latest committed record. They are ahead of the
     /// [`RegionState`] while that lacks deferred records.
     committed_index: u64,
@@ -69,15 +71,25 @@ pub struct LinkExchange {
     last_tick_time: Option<Duration>,
     /// The output of each sealed tick, which waits for it to commit.
     uncommitted_ticks: VecDeque<TickOutput>,
-    /// The memory of the latest committed output, until the leader collects it.
-    pub(crate) spare_output: Vec<u8>,
-    /// Whether there may be urgent input. While it is false, the leader is not examined.
-    pub(crate) may_have_urgent_input: bool,
     /// No frame is due before this time. It is `None` when the sessions must be examined.
     idle_until: Option<Duration>,
     /// The next link that `poll_frame` examines.
     poll_cursor: usize,
     read_error: Option<Box<BlobError>>,
+}
+
+impl Deref for LinkExchange {
+    type Target = LinkInbox;
+
+    fn deref(&self) -> &LinkInbox {
+        &self.inbox
+    }
+}
+
+impl DerefMut for LinkExchange {
+    fn deref_mut(&mut self) -> &mut LinkInbox {
+        &mut self.inbox
+    }
 }
 
 impl LinkExchange {
@@ -86,11 +98,10 @@ impl LinkExchange {
         Self {
             config,
             random: fastrand::Rng::with_seed(seed),
-            links: state.links.iter().map(LinkSession::new).collect(),
+            inbox: LinkInbox::new(state),
+            drained: Default::default(),
             peers: state.list_neighbors().collect(),
             link_version: state.topology.link_version,
-            marker: state.marker,
-            peer_registry: Vec::new(),
             committed_index: state.applied_index,
             committed_tick: state.tick,
             committed_marker: state.marker,
@@ -101,8 +112,6 @@ impl LinkExchange {
             },
             last_tick_time: None,
             uncommitted_ticks: VecDeque::new(),
-            spare_output: Vec::new(),
-            may_have_urgent_input: false,
             idle_until: None,
             read_error: None,
             poll_cursor: 0,
@@ -115,14 +124,9 @@ impl LinkExchange {
     }
 
     /// Returns whether the handled frames have left work for [`poll_frame`](Self::poll_frame), or
-    /// possibly for [`RegionLeader::apply_urgent_input`].
+    /// possibly for [`apply_urgent_input`](crate::RegionLeader::apply_urgent_input).
     pub fn has_pending_work(&self) -> bool {
-        self.idle_until.is_none() || self.may_have_urgent_input
-    }
-
-    /// Returns the marker that the leader logs before it uses the received frames.
-    pub fn get_received_marker(&self) -> CutMarker {
-        self.marker
+        self.idle_until.is_none() || self.inbox.may_have_urgent_input
     }
 
     /// Returns the number of committed ticks, deferred ones included.
@@ -154,21 +158,17 @@ impl LinkExchange {
     pub fn needs_current_state(&self, state: &RegionState) -> bool {
         self.idle_until.is_none()
             && state.applied_index < self.committed_index
-            && self.links.iter().any(|session| session.is_full_frame_due)
+            && self
+                .inbox
+                .links
+                .iter()
+                .any(|session| session.is_full_frame_due)
     }
 
     /// Prefetches the state of the links into the CPU cache. It has no observable effect.
     pub fn prefetch_sessions(&self) {
-        prefetch_slice(&self.links);
+        prefetch_slice(&self.inbox.links);
         self.uncommitted_ticks.front().map(prefetch_struct);
-    }
-
-    /// Prefetches only the part of that state which a tick uses.
-    pub fn prefetch_tick_input(&self) {
-        for session in &self.links {
-            prefetch_struct(&session.acknowledgement);
-            prefetch_struct(&session.received);
-        }
     }
 
     /// After [`prefetch_sessions`](Self::prefetch_sessions), prefetches the buffers that the next
@@ -177,7 +177,7 @@ impl LinkExchange {
         if let Some(output) = self.uncommitted_ticks.front() {
             prefetch_slice(&output.bytes);
         }
-        for session in &self.links {
+        for session in &self.inbox.links {
             session.untransmitted_lanes.prefetch_end();
         }
     }
@@ -185,14 +185,14 @@ impl LinkExchange {
     /// Prefetches the state of the border with `peer`.
     pub fn prefetch_session(&self, peer: RegionId) {
         if let Some(link) = self.find_link(peer) {
-            prefetch_struct(&self.links[link]);
+            prefetch_struct(&self.inbox.links[link]);
         }
     }
 
     /// After [`prefetch_session`](Self::prefetch_session), prefetches the buffer for its next frame.
     pub fn prefetch_received_lanes(&self, peer: RegionId) {
         if let Some(link) = self.find_link(peer) {
-            self.links[link].received.lanes.prefetch_end();
+            self.inbox.links[link].received.lanes.prefetch_end();
         }
     }
 
@@ -202,18 +202,14 @@ impl LinkExchange {
 
     /// Transmits a full frame on `link` at the next poll, because the peer has a new leader.
     pub fn handle_peer_changed(&mut self, link: LinkId) {
-        if let Some(session) = self.links.get_mut(usize::from(link.0)) {
+        if let Some(session) = self.inbox.links.get_mut(usize::from(link.0)) {
             session.is_full_frame_due = true;
             self.idle_until = None;
         }
     }
 
-    pub(crate) fn handle_sealed_tick(
-        &mut self,
-        leader: &RegionLeader,
-        start_time: Duration,
-        output: TickOutput,
-    ) {
+    /// Holds the `output` of the tick that began at `start_time`, until its record commits.
+    pub fn push_tick_output(&mut self, start_time: Duration, mut output: TickOutput) {
         // A host that ticks much earlier than its rate implies has no predictable next tick.
         let period = self.schedule.period;
         let is_periodic = self
@@ -221,7 +217,7 @@ impl LinkExchange {
             .is_none_or(|previous| start_time >= previous + period / 2);
         self.schedule.next_tick_time = is_periodic.then(|| start_time + period);
         self.last_tick_time = Some(start_time);
-        self.copy_link_conditions(leader);
+        (self.inbox).set_link_conditions(std::mem::take(&mut output.conditions));
         self.uncommitted_ticks.push_back(output);
     }
 
@@ -246,12 +242,13 @@ impl LinkExchange {
                 next_tick_time: None,
             };
             self.last_tick_time = None;
-            self.links
+            self.inbox
+                .links
                 .iter_mut()
                 .for_each(|session| session.is_reply_due = true);
         }
         self.follow_committed_ticks(state.tick);
-        for (session, link) in self.links.iter_mut().zip(&state.links) {
+        for (session, link) in self.inbox.links.iter_mut().zip(&state.links) {
             session.follow_committed_link(link);
         }
         self.update_urgency();
@@ -259,13 +256,14 @@ impl LinkExchange {
 
     /// Gives each link of `state` its session, after links were added or removed.
     fn follow_link_changes(&mut self, state: &RegionState) {
-        let mut sessions = BTreeMap::from_iter(self.peers.drain(..).zip(self.links.drain(..)));
+        let mut sessions =
+            BTreeMap::from_iter(self.peers.drain(..).zip(self.inbox.links.drain(..)));
         let take_session = |link: &Link| {
             sessions
                 .remove(&link.peer)
                 .unwrap_or_else(|| LinkSession::new(link))
         };
-        self.links = state.links.iter().map(take_session).collect();
+        self.inbox.links = state.links.iter().map(take_session).collect();
         self.peers = state.list_neighbors().collect();
         (self.link_version, self.poll_cursor) = (state.topology.link_version, 0);
     }
@@ -276,17 +274,21 @@ impl LinkExchange {
             .pop_front_if(|output| output.tick <= last_tick)
         {
             (self.committed_tick, self.idle_until) = (output.tick, None);
-            for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
+            for (session, link_output) in self.inbox.links.iter_mut().zip(output.iter_links()) {
                 session.follow_committed_tick(&link_output);
                 session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
             }
-            self.spare_output = output.bytes;
+            self.inbox.spare_output = output.bytes;
         }
     }
 
     fn update_urgency(&mut self) {
-        self.may_have_urgent_input = self.may_have_urgent_input
-            && (self.marker.epoch > self.committed_marker.epoch
-                || self.links.iter().any(LinkSession::may_have_urgent_input));
+        self.inbox.may_have_urgent_input = self.inbox.may_have_urgent_input
+            && (self.inbox.marker.epoch > self.committed_marker.epoch
+                || self
+                    .inbox
+                    .links
+                    .iter()
+                    .any(LinkSession::may_have_urgent_input));
     }
 }

@@ -66,7 +66,7 @@ impl LinkExchange {
             });
         }
         let frame = Frame::decode(bytes)?;
-        let session = &mut self.links[index];
+        let session = &mut self.inbox.links[index];
         if frame.border_id != session.border_id {
             return Err(FrameError::NotNeighbor { from, to: state.id });
         }
@@ -76,7 +76,7 @@ impl LinkExchange {
             .can_advance(&frame)
             .then(|| read_payload(&frame, session.pair_count, held_sequence))
             .transpose()?;
-        let registry = read_registry(frame.registry, state, self.peer_registry.len())?;
+        let registry = read_registry(frame.registry, state, self.inbox.peer_registry.len())?;
         let has_new_acknowledgement = frame.acknowledged_sequence
             > session.acknowledgement.sequence
             && !frame.acknowledged_totals.is_empty();
@@ -85,11 +85,12 @@ impl LinkExchange {
         }
         read_halo(frame.halo, session.pair_count, |_| {})?;
 
-        if frame.marker.epoch > self.marker.epoch {
-            (self.marker, self.may_have_urgent_input) = (frame.marker, true);
+        self.drained.has_later_frame = true;
+        if frame.marker.epoch > self.inbox.marker.epoch {
+            (self.inbox.marker, self.inbox.may_have_urgent_input) = (frame.marker, true);
         }
         if let Some(registry) = registry {
-            self.peer_registry = registry;
+            self.inbox.peer_registry = registry;
         }
         session.handle_header(now, &frame);
         let (previous_progress, previous_probe_time) = (session.get_progress(), session.probe_time);
@@ -97,7 +98,7 @@ impl LinkExchange {
             session.handle_acknowledgement(&frame);
         }
         session.handle_receipt(&frame);
-        let quantity_count = state.quantities.len().max(self.peer_registry.len());
+        let quantity_count = state.quantities.len().max(self.inbox.peer_registry.len());
         match payload {
             // A full frame brings the definition of the unknown quantity.
             Some(payload) if payload.quantity_count > quantity_count => {
@@ -110,7 +111,7 @@ impl LinkExchange {
             session.probe_time = None;
             session.arm_probe_timer(now, self.schedule.period);
         }
-        self.may_have_urgent_input |= session.may_have_urgent_input();
+        self.inbox.may_have_urgent_input |= session.may_have_urgent_input();
         // The next commit of a fast region polls again before an obsolete timer could expire.
         let is_timer_valid = session.probe_time == previous_probe_time
             || (self.schedule.period <= PROBE_INTERVAL / 2
@@ -203,7 +204,7 @@ impl LinkSession {
         self.inbound_halt_cause.is_none() && !self.committed.is_inbound_halted
     }
 
-    fn get_received_checksum(&self) -> u64 {
+    pub(super) fn get_received_checksum(&self) -> u64 {
         self.received_lane_checksum
             .wrapping_add(self.received_parcel_digest)
     }
@@ -276,26 +277,21 @@ impl LinkSession {
         } else {
             self.received_lane_checksum
         };
-        self.received_lane_checksum = base_checksum.wrapping_add(payload.lane_checksum);
+        let lane_checksum = base_checksum.wrapping_add(payload.lane_checksum);
         let digests = payload.parcels.iter().map(Parcel::compute_digest);
-        self.received_parcel_digest = digests.fold(self.received_parcel_digest, u64::wrapping_add);
+        let parcel_digest = digests.fold(self.received_parcel_digest, u64::wrapping_add);
         self.needs_full_frame = false;
         // With a halt cause, nothing more is received.
-        if self.get_received_checksum() != frame.checksum {
+        if lane_checksum.wrapping_add(parcel_digest) != frame.checksum {
             self.inbound_halt_cause = Some(HaltCause::CounterMismatch);
             return;
         }
+        (self.received_lane_checksum, self.received_parcel_digest) = (lane_checksum, parcel_digest);
         if let Some(parcel) = payload.parcels.last() {
             self.received_parcel_sequence = parcel.sequence;
         }
-        let received = &mut self.received;
-        if is_full {
-            received.lanes.clear();
-            received.is_cumulative = true;
-        }
-        received.sequence = frame.sequence;
-        received.lanes.add_section(frame.lanes);
-        received.parcels.extend(payload.parcels);
+        (self.received).add_lanes(frame.sequence, frame.lanes, is_full);
+        self.received.parcels.extend(payload.parcels);
     }
 
     fn handle_skipped_payload(&mut self, frame: &Frame) {

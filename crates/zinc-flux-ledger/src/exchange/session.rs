@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::input::{Acknowledgement, EncodedTotals, ReceivedTransfers, encode_totals};
 use super::lanes::{LaneAmounts, compute_checksum};
 use super::schedule::TickSchedule;
@@ -34,8 +36,8 @@ impl CommittedLink {
 }
 
 /// What limits a border in the latest tick.
-#[derive(Default)]
-pub(super) struct LinkConditions {
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LinkConditions {
     pub throttled_quantities: Vec<QuantityId>,
     /// Why the latest attempt to credit the backlog failed.
     pub credit_refusal: Option<Box<Refusal>>,
@@ -44,7 +46,7 @@ pub(super) struct LinkConditions {
 #[derive(Default)]
 pub(crate) struct LinkSession {
     /// The neighbor and the border for which the session was built.
-    peer: RegionId,
+    pub(super) peer: RegionId,
     pub(super) border_id: u64,
     pub(super) inbound_halt_cause: Option<HaltCause>,
     pub(super) outbound_halt_cause: Option<HaltCause>,
@@ -57,6 +59,10 @@ pub(crate) struct LinkSession {
     pub received: ReceivedTransfers,
     /// The newest halo, until the leader collects it.
     pub inbound_halo: Vec<u8>,
+
+    /// The sequence numbers of `received` and `acknowledgement` that a remote host has been sent.
+    pub(super) drained_sequence: u64,
+    pub(super) drained_acknowledgement: u64,
 
     pub(super) committed: CommittedLink,
     /// The two parts of the checksum at `received.sequence`.
@@ -98,25 +104,32 @@ pub(crate) struct LinkSession {
 impl LinkSession {
     pub(super) fn new(link: &Link) -> Self {
         let pair_count = link.get_pair_count();
-        let [sent_lane_checksum, received_lane_checksum] = [&link.outbound, &link.inbound]
-            .map(|end| compute_checksum(&end.counters.lanes, pair_count));
         let mut session = Self {
             peer: link.peer,
             border_id: link.border_id,
             pair_count,
-            received: ReceivedTransfers::new(link),
             untransmitted_lanes: LaneAmounts::new(pair_count),
-            received_lane_checksum,
-            received_parcel_digest: link.inbound.counters.parcel_digest,
-            needs_full_frame: true,
             delivered_sequence: link.acknowledged_sequence,
             is_full_frame_due: true,
             ..Self::default()
         };
-        session.committed.sent_lane_checksum = sent_lane_checksum;
+        session.restart_input(link);
+        session.committed.sent_lane_checksum =
+            compute_checksum(&link.outbound.counters.lanes, pair_count);
         session.acknowledgement.sequence = link.acknowledged_sequence;
         session.follow_committed_link(link);
         session
+    }
+
+    /// Discards the received transfers that the committed `link` lacks, and requests a full frame.
+    pub(super) fn restart_input(&mut self, link: &Link) {
+        let applied = &link.inbound.counters;
+        self.received = ReceivedTransfers::new(link);
+        self.received_lane_checksum = compute_checksum(&applied.lanes, self.pair_count);
+        self.received_parcel_digest = applied.parcel_digest;
+        self.drained_sequence = applied.sequence;
+        self.drained_acknowledgement = link.acknowledged_sequence;
+        self.needs_full_frame = true;
     }
 
     /// Returns whether the session's state is valid for `link`. Until a change of the links commits,

@@ -45,7 +45,7 @@ impl LinkExchange {
     /// Panics if the region has no such link.
     pub fn get_link_status(&self, state: &RegionState, link: LinkId) -> LinkStatus {
         let (session, link) = (
-            &self.links[usize::from(link.0)],
+            &self.inbox.links[usize::from(link.0)],
             &state.links[usize::from(link.0)],
         );
         let (sent, acknowledged_sequence) =
@@ -80,7 +80,9 @@ impl LinkExchange {
 
     /// Describes the links that are throttled, halted or have a refused credit.
     pub fn list_degraded_links(&self, state: &RegionState) -> impl Iterator<Item = LinkStatus> {
-        let links = (0..).map(LinkId).zip(self.links.iter().zip(&state.links));
+        let links = (0..)
+            .map(LinkId)
+            .zip(self.inbox.links.iter().zip(&state.links));
         links
             .filter(|(_, (session, link))| {
                 session.conditions.is_some()
@@ -101,6 +103,7 @@ impl LinkExchange {
         let links = &leader.map_or(state, |leader| &leader.logged).links;
         let mut fraction = 0.0;
         for (session, link) in self
+            .inbox
             .links
             .iter()
             .zip(links)
@@ -111,18 +114,5 @@ impl LinkExchange {
             }
         }
         fraction
-    }
-
-    /// Copies what [`get_link_status`](Self::get_link_status) reports about the leader.
-    pub(crate) fn copy_link_conditions(&mut self, leader: &RegionLeader) {
-        for (session, link) in self.links.iter_mut().zip(&leader.links) {
-            if link.throttled_quantities.is_empty() && link.credit_refusal.is_none() {
-                session.conditions = None;
-                continue;
-            }
-            let conditions = session.conditions.get_or_insert_default();
-            (conditions.throttled_quantities).clone_from(&link.throttled_quantities);
-            conditions.credit_refusal.clone_from(&link.credit_refusal);
-        }
     }
 }

@@ -3,7 +3,11 @@
 //! It is encoded on the tick's thread, while its inputs are in the cache. Invariant: the exchange
 //! reads it only after the tick's record has committed.
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
 use super::frame::{read_section, write_section};
+use super::session::LinkConditions;
 use crate::codec::{DecodeError, Reader, write_integer};
 
 /// The state of one border at the end of a tick, and what the tick sent over it.
@@ -32,25 +36,52 @@ impl<'a> LinkOutput<'a> {
     }
 }
 
-/// One [`LinkOutput`] per link, in a single allocation.
-pub(crate) struct TickOutput {
-    pub tick: u64,
+/// The index and the conditions of each link that something limits, in ascending order.
+pub(crate) type LimitedLinks = Vec<(usize, LinkConditions)>;
+
+/// What the frames of a sealed tick will hold.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TickOutput {
+    pub(crate) tick: u64,
+    /// One [`LinkOutput`] per link.
     pub(super) bytes: Vec<u8>,
+    pub(crate) conditions: LimitedLinks,
+}
+
+/// The part of a [`TickOutput`] that does not follow from the tick's record. It holds no units.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TickReport {
+    /// One section per link.
+    pub(crate) halos: Bytes,
+    pub(crate) conditions: LimitedLinks,
 }
 
 impl TickOutput {
     /// Reuses the memory of `buffer`, unless that is far larger than `capacity_bytes`.
-    pub fn new(tick: u64, mut buffer: Vec<u8>, capacity_bytes: usize) -> Self {
+    pub(crate) fn new(tick: u64, mut buffer: Vec<u8>, capacity_bytes: usize) -> Self {
         buffer.clear();
         buffer.shrink_to(4 * capacity_bytes);
         buffer.reserve(capacity_bytes);
         Self {
             tick,
             bytes: buffer,
+            conditions: Vec::new(),
         }
     }
 
-    pub fn push_link(&mut self, link: &LinkOutput) {
+    /// Returns what a remote host sends with the tick's record.
+    pub fn into_report(self) -> TickReport {
+        let mut halos = Vec::new();
+        for link in self.iter_links() {
+            write_section(link.halo, &mut halos);
+        }
+        TickReport {
+            halos: halos.into(),
+            conditions: self.conditions,
+        }
+    }
+
+    pub(crate) fn push_link(&mut self, link: &LinkOutput) {
         for integer in [
             link.sent_sequence,
             link.applied_sequence,

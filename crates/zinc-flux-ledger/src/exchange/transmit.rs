@@ -57,7 +57,7 @@ impl LinkExchange {
         if self.idle_until.is_some_and(|time| now < time) {
             return None;
         }
-        while let Some(session) = self.links.get_mut(self.poll_cursor) {
+        while let Some(session) = self.inbox.links.get_mut(self.poll_cursor) {
             let index = self.poll_cursor;
             self.poll_cursor += 1;
             if session.is_full_frame_due && state.applied_index < self.committed_index {
@@ -71,7 +71,7 @@ impl LinkExchange {
             }
             let is_retransmission = is_probe && session.is_answer_expected;
             let result = self.write_frame(now, state, index, is_probe, output);
-            let session = &mut self.links[index];
+            let session = &mut self.inbox.links[index];
             if let Err(error) = result {
                 (session.release_time, session.probe_time) = (None, Some(now + PROBE_INTERVAL));
                 self.read_error = Some(error.into());
@@ -95,6 +95,7 @@ impl LinkExchange {
         self.poll_cursor = 0;
         if !self.needs_current_state(state) {
             let timers = self
+                .inbox
                 .links
                 .iter()
                 .flat_map(|session| [session.release_time, session.probe_time]);
@@ -118,7 +119,7 @@ impl LinkExchange {
         is_probe: bool,
         output: &mut Vec<u8>,
     ) -> Result<(), BlobError> {
-        let session = &mut self.links[index];
+        let session = &mut self.inbox.links[index];
         let base_distance = session.committed.sent_sequence - session.transmitted_sequence;
         let is_full = session.is_full_frame_due || (base_distance > 0 && !self.config.delta_frames);
         let sections =

@@ -30,6 +30,7 @@ impl RegionLeader {
             row.escrow = units;
         }
         link.acknowledge_sequence(sequence);
+        self.record.add_input_tag(acknowledgement.tag);
         let (mut escrow, lag) = (
             link.list_escrow(),
             link.outbound.counters.sequence - sequence,

@@ -8,27 +8,27 @@ use zinc_flux_prefetch::prefetch_slice;
 
 use super::RegionLeader;
 use crate::codec::{for_each_section_vector, write_section_vector};
-use crate::exchange::ReceivedTransfers;
+use crate::exchange::{LimitedLinks, LinkConditions, ReceivedTransfers};
 use crate::fields::FieldStore;
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Event, write_transfers_header};
 use crate::sign::Sign;
 use crate::state::Link;
-use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
+use crate::{Direction, HaltCause, LinkId, LinkInbox, Location, QuantityId, Refusal};
 
 /// A slower region logs the acknowledgement of a parcel without waiting for a tick.
 const MIN_FAST_HZ: f64 = 10.0;
 
 impl RegionLeader {
-    /// Returns whether `exchange` holds input that must not wait for the next tick: a parcel, a
+    /// Returns whether `inbox` holds input that must not wait for the next tick: a parcel, a
     /// higher epoch, a halt cause, or in a slow region the acknowledgement of a parcel.
-    pub fn has_urgent_input(&self, exchange: &LinkExchange) -> bool {
-        if !exchange.may_have_urgent_input {
+    pub fn has_urgent_input(&self, inbox: &LinkInbox) -> bool {
+        if !inbox.may_have_urgent_input {
             return false;
         }
-        let mut links = self.logged.links.iter().zip(&exchange.links).enumerate();
-        exchange.marker.epoch > self.logged.marker.epoch
-            || (self.is_slow() && self.has_acknowledged_parcel(exchange))
+        let mut links = self.logged.links.iter().zip(&inbox.links).enumerate();
+        inbox.marker.epoch > self.logged.marker.epoch
+            || (self.is_slow() && self.has_acknowledged_parcel(inbox))
             || links.any(|(index, (link, session))| {
                 session.belongs_to(link)
                     && (!session.received.parcels.is_empty()
@@ -37,11 +37,11 @@ impl RegionLeader {
             })
     }
 
-    /// Returns whether `exchange` holds the acknowledgement of a parcel. Unless a tick is imminent,
+    /// Returns whether `inbox` holds the acknowledgement of a parcel. Unless a tick is imminent,
     /// [`apply_urgent_input`](Self::apply_urgent_input) must release it.
-    pub fn has_acknowledged_parcel(&self, exchange: &LinkExchange) -> bool {
-        let mut links = self.logged.links.iter().zip(&exchange.links);
-        exchange.may_have_urgent_input
+    pub fn has_acknowledged_parcel(&self, inbox: &LinkInbox) -> bool {
+        let mut links = self.logged.links.iter().zip(&inbox.links);
+        inbox.may_have_urgent_input
             && links.any(|(link, session)| {
                 session.belongs_to(link)
                     && link.outbound.halt_cause.is_none()
@@ -55,28 +55,28 @@ impl RegionLeader {
 
     /// Appends the input that [`has_urgent_input`](Self::has_urgent_input) reports to the open
     /// record. A link with a parcel is credited whole, lanes included, to keep the send order.
-    pub fn apply_urgent_input(&mut self, exchange: &mut LinkExchange) {
-        self.collect_input(exchange);
+    pub fn apply_urgent_input(&mut self, inbox: &mut LinkInbox) {
+        self.collect_input(inbox);
         self.apply_control_input();
         for link in 0..self.links.len() {
             if self.has_creditable_parcel(link) {
                 self.credit_link(link);
             }
         }
-        exchange.copy_link_conditions(self);
+        inbox.set_link_conditions(self.list_link_conditions());
     }
 
-    /// Takes what `exchange` has received, for the next tick. The epoch, new quantities and halts
+    /// Takes what `inbox` has received, for the next tick. The epoch, new quantities and halts
     /// are logged at once.
-    pub fn collect_input(&mut self, exchange: &mut LinkExchange) {
+    pub fn collect_input(&mut self, inbox: &mut LinkInbox) {
         prefetch_slice(&self.links);
         prefetch_slice(&self.logged.links);
         if self.spare_output.capacity() == 0 {
-            std::mem::swap(&mut self.spare_output, &mut exchange.spare_output);
+            std::mem::swap(&mut self.spare_output, &mut inbox.spare_output);
         }
-        self.append_marker(exchange.marker);
-        self.append_registry(&exchange.peer_registry);
-        for (index, session) in exchange.links.iter_mut().enumerate() {
+        self.append_marker(inbox.marker);
+        self.append_registry(&inbox.peer_registry);
+        for (index, session) in inbox.links.iter_mut().enumerate() {
             if !self
                 .logged
                 .links
@@ -99,12 +99,28 @@ impl RegionLeader {
                     session.acknowledgement.sequence,
                     &session.acknowledgement.totals,
                 );
+                link.acknowledgement.tag = session.acknowledgement.tag;
             }
             if !session.inbound_halo.is_empty() {
                 std::mem::swap(&mut link.encoded_halo, &mut session.inbound_halo);
                 session.inbound_halo.clear();
             }
         }
+    }
+
+    /// Returns what limited the links in the latest tick, or refused their latest credit.
+    pub(crate) fn list_link_conditions(&self) -> LimitedLinks {
+        let limited_links = self.links.iter().enumerate().filter(|(_, link)| {
+            !link.throttled_quantities.is_empty() || link.credit_refusal.is_some()
+        });
+        let conditions = limited_links.map(|(index, link)| {
+            let conditions = LinkConditions {
+                throttled_quantities: link.throttled_quantities.clone(),
+                credit_refusal: link.credit_refusal.clone(),
+            };
+            (index, conditions)
+        });
+        conditions.collect()
     }
 
     /// Prefetches the counters and the collected transfers.
@@ -186,6 +202,7 @@ impl RegionLeader {
         let step = received.sequence - self.logged.links[link].inbound.counters.sequence;
         write_transfers_header(link, Direction::Inbound, step, &mut self.record);
         self.record.extend_from_slice(received.lanes.as_section());
+        (self.record).add_input_tag(received.counter_tag.wrapping_add(received.parcel_tag_sum));
         self.logged.links[link].advance_sequence(Direction::Inbound, step);
         credit_lanes(
             received.lanes.as_section(),

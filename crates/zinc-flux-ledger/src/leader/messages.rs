@@ -83,11 +83,18 @@ impl RegionLeader {
         }];
         while let Some(mut group) = deliveries.chunk_by(|_, next| next.is_continuation).next() {
             if !(self.logged.deliveries).has_applied(stream, batch.get_last_position(group)) {
-                match self.receive_payments(batch, deliveries) {
-                    0 if self.receive_group(batch, group) => {}
+                let start = batch.deliveries.len() - deliveries.len();
+                let tag = match self.receive_payments(batch, deliveries) {
+                    0 if self.receive_group(batch, group) => {
+                        batch.sum_tags(start..start + group.len())
+                    }
                     0 => break,
-                    count => group = &deliveries[..count],
-                }
+                    count => {
+                        group = &deliveries[..count];
+                        batch.combine_run_tags(start..start + count)
+                    }
+                };
+                self.record.add_input_tag(tag);
             }
             sequence = batch.get_last_position(group).id.sequence;
             deliveries = &deliveries[group.len()..];
@@ -96,6 +103,7 @@ impl RegionLeader {
             marker: self.logged.marker,
             region: self.logged.id,
             sequence,
+            tag: 0,
         }
     }
 
@@ -156,6 +164,7 @@ impl RegionLeader {
     /// Drops the deliveries of `stream` that `receipt` covers.
     pub fn release_deliveries(&mut self, stream: StreamId, receipt: DeliveryReceipt) {
         self.append_marker(receipt.marker);
+        self.record.add_input_tag(receipt.tag);
         self.append_event(&Event::ReleaseDeliveries(
             stream,
             receipt.sequence,

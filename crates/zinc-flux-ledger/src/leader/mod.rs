@@ -34,8 +34,8 @@ use crate::halo::{HaloEncoder, HaloView};
 use crate::record::{Event, write_event, write_pool_cancellation};
 use crate::state::{HistoryId, Link, RegistryFacts, Undo};
 use crate::{
-    AccountId, AccountState, DeferrableRecord, FAILOVER_REWIND_REASON, LedgerConfig, LinkId,
-    QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
+    AccountId, AccountState, DeferrableRecord, FAILOVER_REWIND_REASON, InputTags, LedgerConfig,
+    LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
 };
 
 /// The capacity that the open record retains between ticks.
@@ -76,6 +76,7 @@ impl LeaderLink {
 pub(crate) struct Savepoint {
     record_length: usize,
     undo_length: usize,
+    input_tag_sum: u64,
 }
 
 /// A region's leader. Create it when the whole log is applied, and drop it on deposition.
@@ -205,6 +206,12 @@ impl RegionLeader {
         record
     }
 
+    /// Returns the tags of the record that was just sealed. Call it before any further write.
+    pub fn take_input_tags(&mut self) -> InputTags {
+        let tag_sum = std::mem::take(&mut self.record.sealed_tag_sum);
+        InputTags::new(tag_sum, &self.logged)
+    }
+
     pub(crate) fn seal_record(&mut self) -> Bytes {
         (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
         self.undo_log.clear();
@@ -238,6 +245,7 @@ impl RegionLeader {
         Savepoint {
             record_length: self.record.len(),
             undo_length: self.undo_log.len(),
+            input_tag_sum: self.record.input_tag_sum,
         }
     }
 
@@ -249,6 +257,7 @@ impl RegionLeader {
         self.logged
             .revert_entries(&self.record[savepoint.record_length..], &mut self.fields);
         self.record.truncate(savepoint.record_length);
+        self.record.input_tag_sum = savepoint.input_tag_sum;
     }
 
     #[inline]

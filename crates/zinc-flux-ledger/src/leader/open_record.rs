@@ -23,6 +23,9 @@ pub(crate) struct OpenRecord {
     pub refused_carry_bytes: usize,
     /// Whether its frames need nothing from the committed state.
     is_deferrable: bool,
+    /// The wrapping sum of the tags of its inputs, and that of the latest sealed record.
+    pub input_tag_sum: u64,
+    pub sealed_tag_sum: u64,
     sealed_records: RecordArena,
 }
 
@@ -33,6 +36,8 @@ impl OpenRecord {
             exempt_byte_count: 0,
             refused_carry_bytes: 0,
             is_deferrable: true,
+            input_tag_sum: 0,
+            sealed_tag_sum: 0,
             sealed_records: RecordArena::default(),
         }
     }
@@ -48,6 +53,11 @@ impl OpenRecord {
     /// Makes the record's frames wait until the committed state has applied it.
     pub fn forbid_deferral(&mut self) {
         self.is_deferrable = false;
+    }
+
+    #[inline]
+    pub fn add_input_tag(&mut self, tag: u64) {
+        self.input_tag_sum = self.input_tag_sum.wrapping_add(tag);
     }
 
     /// Exempts the present entries from the size limit.
@@ -78,6 +88,7 @@ impl OpenRecord {
     pub fn seal(&mut self) -> Bytes {
         (self.exempt_byte_count, self.is_deferrable) = (0, true);
         self.refused_carry_bytes = 0;
+        self.sealed_tag_sum = std::mem::take(&mut self.input_tag_sum);
         if self.bytes.len() > MAX_COPIED_RECORD_BYTES {
             self.bytes.shrink_to_fit();
             let next_bytes = vec![self.bytes[0]];

@@ -16,7 +16,7 @@ use crate::state::{TopologyEvent, raise_versions};
 use crate::world::RegionSet;
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
-    HistoryReceipts, LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId,
+    HistoryReceipts, LinkDefinition, LinkInbox, MergePayload, QuantityDefinition, QuantityId,
     RecordError, Refusal, RegionId, RegionPhase, StepPosition,
 };
 
@@ -346,8 +346,8 @@ impl RegionLeader {
     }
 
     /// Credits what has arrived on closed links, without waiting for a tick.
-    pub fn drain_closed_links(&mut self, exchange: &mut LinkExchange) {
-        self.collect_input(exchange);
+    pub fn drain_closed_links(&mut self, inbox: &mut LinkInbox) {
+        self.collect_input(inbox);
         self.apply_control_input();
         for link in 0..self.links.len() {
             if self.logged.links[link].is_closed {
@@ -358,7 +358,7 @@ impl RegionLeader {
         if self.get_open_record_bytes() > 0 {
             self.record.forbid_deferral();
         }
-        exchange.copy_link_conditions(self);
+        inbox.set_link_conditions(self.list_link_conditions());
     }
 
     /// Answers `command`, which was sent to the removed `region`, without executing it. Returns

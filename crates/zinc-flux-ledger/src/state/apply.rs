@@ -48,6 +48,8 @@ pub struct AppliedRecord {
     pub command_count: usize,
     /// Whether the tick rate, a bound, the quantity registry or a link's halt state changed.
     pub has_configuration_change: bool,
+    /// Whether the record grants or ends a [`Lease`](crate::Lease).
+    pub has_lease_change: bool,
 }
 
 /// Why a record cannot be applied. A correct leader never produces such a record.
@@ -176,6 +178,7 @@ impl RegionState {
         self.keys.end_format_1_record();
         self.accounts.get_table_mut().end_record();
         self.applied_index = index;
+        self.advance_lease(summary.has_lease_change);
         Ok(summary)
     }
 
@@ -255,6 +258,7 @@ impl RegionState {
                 | Event::ReleaseDeliveries(..)
                 | Event::SettleEpoch(_)
                 | Event::SettleEpochAmong(..)
+                | Event::Lease(_)
                 | Event::KeyClock(_)
                 | Event::TrackRecentKeys
                 | Event::RetainUnorderedKeys
@@ -270,6 +274,10 @@ impl RegionState {
             Event::Marker(marker) => {
                 self.take_cut(marker)?;
                 summary.marker = Some(marker);
+            }
+            Event::Lease(holder) => {
+                self.set_lease_holder(holder);
+                summary.has_lease_change = true;
             }
             Event::TrackRecentKeys => self.keys.track_recent_keys(false),
             Event::RetainUnorderedKeys => self.keys.track_recent_keys(true),

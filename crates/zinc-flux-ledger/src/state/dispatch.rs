@@ -3,6 +3,7 @@
 //! Invariant: a batch is built only from committed state, and carries its sender's marker, like a frame.
 
 mod payments;
+mod tags;
 
 pub(super) use self::payments::PaymentRun;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ pub struct DeliveryBatch {
     /// The sender's state version, to which an account's arrival raises the receiver's.
     pub(crate) state_version: u64,
     pub(crate) deliveries: Vec<Delivery>,
+    /// The input tag of each delivery on the way to a remote host, and otherwise empty.
+    tags: Vec<u64>,
 }
 
 impl DeliveryBatch {
@@ -43,6 +46,7 @@ impl DeliveryBatch {
         Self {
             previous_position: self.get_last_position(&self.deliveries),
             deliveries: Vec::new(),
+            tags: Vec::new(),
             ..*self
         }
     }
@@ -91,6 +95,8 @@ pub struct DeliveryReceipt {
     pub sequence: u64,
     /// The receiver, which is the heir if the stream's own has been removed.
     pub region: RegionId,
+    /// Its input tag on the way to a remote host, and otherwise 0.
+    pub(crate) tag: u64,
 }
 
 impl RegionState {
@@ -127,7 +133,23 @@ impl RegionState {
             history_id: deliveries.first()?.history_id,
             state_version: self.accounts.state_version,
             deliveries,
+            tags: Vec::new(),
         })
+    }
+
+    /// Returns the answer to `batch` that this state supports. A storage node sends it instead of
+    /// a remote host's, because the sender drops the deliveries that a receipt covers.
+    pub fn build_delivery_receipt(&self, batch: &DeliveryBatch) -> DeliveryReceipt {
+        let positions = (0..=batch.deliveries.len())
+            .map(|count| batch.get_last_position(&batch.deliveries[..count]));
+        let applied_positions =
+            positions.take_while(|&position| self.deliveries.has_applied(batch.stream, position));
+        DeliveryReceipt {
+            marker: self.marker,
+            sequence: (applied_positions.last()).map_or(0, |position| position.id.sequence),
+            region: self.id,
+            tag: 0,
+        }
     }
 
     pub(crate) fn get_stream_to(&self, to_region: RegionId) -> StreamId {

@@ -25,6 +25,7 @@ mod history;
 mod keys;
 mod lanes;
 mod lazy_snapshot;
+mod lease;
 mod legacy;
 mod link;
 mod merge_payload;
@@ -64,6 +65,7 @@ pub(crate) use history::{HistoryPosition, NumberSkip, raise_versions};
 pub(crate) use keys::{KeyClock, KeyRun};
 pub(crate) use lanes::LaneTable;
 pub use lazy_snapshot::LazySnapshot;
+pub use lease::Lease;
 pub use legacy::ReconcileError;
 pub(crate) use legacy::{Format1Parcel, LostTotal, ReceiverState};
 pub use link::{Direction, HaltCause, LinkCounters};
@@ -109,6 +111,7 @@ pub struct RegionState {
     /// Whether a request, and not a tick, has set `tick_rate` last.
     pub(crate) is_tick_rate_overridden: bool,
     pub(crate) marker: CutMarker,
+    lease: Option<Lease>,
     pub(crate) fields: LoggedFields,
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: accounts::AccountStore,

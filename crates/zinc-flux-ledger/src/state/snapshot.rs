@@ -16,7 +16,7 @@ use super::lazy_snapshot::LazySnapshot;
 use super::legacy::{decode_accounts, read_format_2_value, read_format_3_value, read_links};
 use super::sizes::measure_parcel;
 
-use super::{AccountTable, HistoryPosition, Link, Payload, RegionState};
+use super::{AccountTable, HistoryPosition, Lease, Link, Payload, RegionState};
 use crate::audit::add_totals;
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
 use crate::fields::LoggedFields;
@@ -41,6 +41,7 @@ enum Section {
     /// The snapshot's blobs hold further accounts.
     PackedAccounts(BlobLayout),
     TailAccounts(Vec<AccountId>),
+    Lease(Lease),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -118,6 +119,7 @@ impl RegionState {
             tick_rate: definition.tick_rate,
             is_tick_rate_overridden: false,
             marker: CutMarker::default(),
+            lease: None,
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
             accounts: AccountStore::new(
@@ -292,6 +294,9 @@ impl RegionState {
         if let Some(accounts) = self.history.tail_accounts.clone() {
             write_value(&Section::TailAccounts(accounts), &mut sections);
         }
+        if let Some(lease) = self.lease {
+            write_value(&Section::Lease(lease), &mut sections);
+        }
         if self.checkpoint_mode_revision != Some(0) {
             let section = Section::CheckpointModeRevision(self.checkpoint_mode_revision);
             write_value(&section, &mut sections);
@@ -347,6 +352,7 @@ impl RegionState {
             default_bounds: read_format_3_value(&mut reader)?,
             is_tick_rate_overridden: read_format_3_value(&mut reader)?,
             checkpoint_mode_revision: Some(0),
+            lease: None,
             fields: LoggedFields::default(),
             cuts: Default::default(),
         };
@@ -366,6 +372,7 @@ impl RegionState {
                 Section::CheckpointModeRevision(revision) => {
                     state.checkpoint_mode_revision = revision
                 }
+                Section::Lease(lease) => state.lease = Some(lease),
                 Section::PackedAccounts(layout) => state.accounts.load_packed(layout, blobs)?,
                 Section::DeliveryHistories(histories) => {
                     state.deliveries.restore_histories(histories)?
@@ -389,6 +396,7 @@ impl RegionState {
         let Self {
             applied_index,
             marker,
+            lease,
             cuts,
             history,
             deliveries,
@@ -420,6 +428,7 @@ impl RegionState {
         (*applied_index, *marker, *cuts, *reported_recovery_count) = Default::default();
         // The backup may have been taken while a mode was changing.
         *checkpoint_mode_revision = None;
+        *lease = None;
         history.is_restored = true;
         deliveries.reset_epochs();
         accounts.arrivals = Default::default();

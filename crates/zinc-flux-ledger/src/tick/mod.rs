@@ -19,8 +19,8 @@ use crate::exchange::TickOutput;
 use crate::leader::Savepoint;
 use crate::record::write_tick;
 use crate::{
-    Command, CommandError, CommandReply, DeferrableRecord, LinkExchange, LinkId, QuantityId,
-    RegionLeader, TickRate, WriteError,
+    Command, CommandError, CommandReply, DeferrableRecord, LinkExchange, LinkId, LinkInbox,
+    QuantityId, RegionLeader, TickRate, WriteError,
 };
 
 /// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
@@ -50,17 +50,13 @@ pub struct SealedTick {
 
 impl OpenTick {
     /// Starts the next tick at monotonic time `now`, and credits the inbound transfers.
-    pub fn begin(
-        mut leader: Box<RegionLeader>,
-        exchange: &mut LinkExchange,
-        now: Duration,
-    ) -> Box<Self> {
-        leader.collect_input(exchange);
+    pub fn begin(mut leader: Box<RegionLeader>, inbox: &mut LinkInbox, now: Duration) -> Box<Self> {
+        leader.collect_input(inbox);
         Self::begin_with_collected_input(leader, now)
     }
 
     /// The part of [`begin`](Self::begin) after [`RegionLeader::collect_input`]. It does nearly all
-    /// the work, and needs no access to the exchange.
+    /// the work, and needs no access to the inbox.
     pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Box<Self> {
         let buffers = TickBuffers::acquire(&mut leader);
         leader.prefetch_links();
@@ -194,9 +190,19 @@ impl SealedTick {
         self.deferrable_record
     }
 
-    /// Returns the leader and the record to propose.
+    /// Returns the monotonic time at which the tick began.
+    pub fn get_start_time(&self) -> Duration {
+        self.start_time
+    }
+
+    /// Returns the leader, the record, and the argument of [`LinkExchange::push_tick_output`].
+    pub fn into_parts(self) -> (Box<RegionLeader>, Bytes, TickOutput) {
+        (self.leader, self.record, self.output)
+    }
+
+    /// Gives the tick's output to `exchange`. Returns the leader and the record to propose.
     pub fn finish(self, exchange: &mut LinkExchange) -> (Box<RegionLeader>, Bytes) {
-        exchange.handle_sealed_tick(&self.leader, self.start_time, self.output);
+        exchange.push_tick_output(self.start_time, self.output);
         (self.leader, self.record)
     }
 }

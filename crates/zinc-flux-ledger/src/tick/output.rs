@@ -69,6 +69,7 @@ impl OpenTick {
                 halo: &buffer[totals_end..],
             });
         }
+        output.conditions = leader.list_link_conditions();
         output
     }
 }

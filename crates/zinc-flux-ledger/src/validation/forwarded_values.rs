@@ -1,0 +1,68 @@
+//! The markers and the configuration that storage has sent to a remote host.
+//!
+//! Invariant: its size is bounded. A host logs such a value soon after it arrives, or skips it for
+//! a later one, so only the latest are needed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition};
+
+/// The number of distinct values of each kind that are retained.
+const MAX_VALUE_COUNT: usize = 64;
+
+/// The values that a remote host's records may log besides tagged input. A clone shares their memory.
+#[derive(Clone, Debug, Default)]
+pub struct ForwardedValues(pub(super) Arc<Values>);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Values {
+    pub markers: VecDeque<CutMarker>,
+    pub settled_epoch: u64,
+    pub registries: VecDeque<Arc<[(QuantityDefinition, u64)]>>,
+    /// The checkpoint mode of each quantity, by the directory's revision.
+    pub modes: VecDeque<(u64, Vec<CheckpointMode>)>,
+    pub format_version: u8,
+}
+
+fn push_value<T: PartialEq>(values: &mut VecDeque<T>, value: T) {
+    if !values.contains(&value) {
+        values.truncate(MAX_VALUE_COUNT - 1);
+        values.push_front(value);
+    }
+}
+
+impl ForwardedValues {
+    /// Permits `marker`, which a forwarded request, batch or receipt holds.
+    pub fn add_marker(&mut self, marker: CutMarker) {
+        if !self.0.markers.contains(&marker) {
+            push_value(&mut Arc::make_mut(&mut self.0).markers, marker);
+        }
+    }
+
+    /// Permits the settlement of the epochs up to `epoch`.
+    pub fn add_settled_epoch(&mut self, epoch: u64) {
+        if epoch > self.0.settled_epoch {
+            Arc::make_mut(&mut self.0).settled_epoch = epoch;
+        }
+    }
+
+    /// Permits the quantities of `registry`, and its checkpoint modes under `mode_revision`.
+    pub fn add_registry(&mut self, registry: &[(QuantityDefinition, u64)], mode_revision: u64) {
+        self.add_quantities(registry);
+        let modes = (registry.iter()).map(|(definition, _)| definition.checkpoint_mode);
+        let values = Arc::make_mut(&mut self.0);
+        push_value(&mut values.modes, (mode_revision, modes.collect()));
+    }
+
+    pub(crate) fn add_quantities(&mut self, registry: &[(QuantityDefinition, u64)]) {
+        push_value(&mut Arc::make_mut(&mut self.0).registries, registry.into());
+    }
+
+    /// Permits records up to the format `version` that the world has activated.
+    pub fn set_max_format_version(&mut self, version: u8) {
+        if version > self.0.format_version.max(FORMAT_VERSION) {
+            Arc::make_mut(&mut self.0).format_version = version;
+        }
+    }
+}
