@@ -10,8 +10,22 @@ use sha2::{Digest, Sha256};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{LogId, NodeId, Outbox};
 
-use crate::message::host::{RegionOffer, StorageMessage, push_session_message};
+use crate::message::host::{Hello, RegionOffer, StorageMessage, push_session_message};
 use crate::message::{HostDescriptor, HostId};
+
+/// A host is pinged once it has been silent for this long while it owes a tick or an answer.
+const MAX_LATENESS: Duration = Duration::from_millis(50);
+/// Its session ends if it stays silent for this much longer.
+const PING_TIMEOUT: Duration = Duration::from_millis(150);
+/// The same two durations for a host that owes nothing.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(2);
+const IDLE_PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A timer that fires this late shows that this node was stalled, and may not have read an answer yet.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
+/// A session ends unless it is welcomed within this time.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time between two checks of all sessions.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the hash that nodes store in place of a token's `secret`.
 pub fn hash_secret(secret: &str) -> [u8; 32] {
@@ -39,26 +53,33 @@ pub(crate) struct HostSession {
     /// The version of the view that the host has been sent.
     pub view_version: LogId,
     /// When the latest packet, or part of one, arrived.
-    pub receive_time: Duration,
+    receive_time: Duration,
+    ping: Option<Ping>,
     offered_regions: BTreeSet<RegionId>,
 }
 
+/// A `Ping` since which nothing has arrived.
+#[derive(Clone, Copy)]
+struct Ping {
+    deadline: Duration,
+    was_extended: bool,
+}
+
 impl HostSession {
-    pub fn new(
-        descriptor: HostDescriptor,
-        token_hash: [u8; 32],
-        max_format_version: u8,
-        view_version: LogId,
-        receive_time: Duration,
-    ) -> Self {
+    pub fn new(hello: Hello, token_hash: [u8; 32], now: Duration) -> Self {
         Self {
-            descriptor,
+            descriptor: hello.descriptor,
             token_hash,
-            max_format_version,
-            view_version,
-            receive_time,
+            max_format_version: hello.max_format_version,
+            view_version: hello.view_version,
+            receive_time: now,
+            ping: None,
             offered_regions: BTreeSet::new(),
         }
+    }
+
+    pub fn record_activity(&mut self, now: Duration) {
+        (self.receive_time, self.ping) = (now, None);
     }
 }
 
@@ -72,6 +93,7 @@ pub(crate) struct HostSessions {
     offers: BTreeMap<(RegionId, SessionId), RegionOffer>,
     /// The regions whose offers have changed since `take_changed_regions`.
     changed_regions: BTreeSet<RegionId>,
+    next_check_time: Duration,
     outbox: Outbox,
     closed_sessions: VecDeque<SessionId>,
 }
@@ -144,9 +166,72 @@ impl HostSessions {
         self.sessions.iter().map(|(&id, session)| (id, session))
     }
 
-    /// Returns the sessions that have not been welcomed, with the time of their opening.
-    pub fn iter_unauthenticated(&self) -> impl Iterator<Item = (SessionId, Duration)> {
-        self.unauthenticated.iter().map(|(&id, &time)| (id, time))
+    /// Pings the host of session `id` if it has been silent since shortly after `due_time`, and ends the
+    /// session if that stays unanswered. Returns when to call this again.
+    pub fn expect_message(&mut self, now: Duration, id: SessionId, due_time: Duration) -> Duration {
+        let receive_time = self
+            .sessions
+            .get(&id)
+            .map_or(now, |session| session.receive_time);
+        let ping_time = due_time.max(receive_time).saturating_add(MAX_LATENESS);
+        if now < ping_time {
+            return ping_time;
+        }
+        self.send_ping(id, now + PING_TIMEOUT);
+        now + MAX_LATENESS
+    }
+
+    fn send_ping(&mut self, id: SessionId, deadline: Duration) {
+        let Some(session) = self.sessions.get_mut(&id) else {
+            return;
+        };
+        let ping = session.ping.get_or_insert_with(|| {
+            push_session_message(&mut self.outbox, NodeId(id.0), &StorageMessage::Ping);
+            Ping {
+                deadline,
+                was_extended: false,
+            }
+        });
+        ping.deadline = ping.deadline.min(deadline);
+        self.next_check_time = self.next_check_time.min(deadline);
+    }
+
+    /// Pings idle hosts, and ends the sessions of silent ones.
+    pub fn run_timers(&mut self, now: Duration) {
+        if self.get_next_timeout().is_none_or(|time| now < time) {
+            return;
+        }
+        self.next_check_time = now + CHECK_INTERVAL;
+        let (mut idle_sessions, mut silent_sessions) = (Vec::new(), Vec::new());
+        for (&id, session) in &mut self.sessions {
+            let Some(ping) = &mut session.ping else {
+                idle_sessions
+                    .extend((now >= session.receive_time + MAX_IDLE_DURATION).then_some(id));
+                continue;
+            };
+            if now > ping.deadline + MAX_TIMER_LATENESS && !ping.was_extended {
+                (ping.deadline, ping.was_extended) = (now + MAX_LATENESS, true);
+            }
+            match now < ping.deadline {
+                true => self.next_check_time = self.next_check_time.min(ping.deadline),
+                false => silent_sessions.push(id),
+            }
+        }
+        let unauthenticated = self.unauthenticated.iter();
+        silent_sessions.extend(
+            unauthenticated.filter_map(|(&id, &time)| (now >= time + HELLO_TIMEOUT).then_some(id)),
+        );
+        for id in idle_sessions {
+            self.send_ping(id, now + IDLE_PING_TIMEOUT);
+        }
+        for id in silent_sessions {
+            self.refuse_session(id, "the host has not answered in time", false);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let has_sessions = !self.sessions.is_empty() || !self.unauthenticated.is_empty();
+        has_sessions.then_some(self.next_check_time)
     }
 
     pub fn set_offer(&mut self, id: SessionId, region: RegionId, offer: Option<RegionOffer>) {

@@ -16,6 +16,7 @@ mod error;
 mod event;
 mod format_gate;
 mod histogram;
+mod host_gateway;
 #[allow(dead_code, reason = "leases are incomplete")]
 mod host_sessions;
 mod legacy;

@@ -12,7 +12,7 @@ use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_replication::{LogId, NodeId, encode_value};
 
 pub(crate) use super::view::PageKey;
-use super::view::{ClusterView, Member, RegionPlacement};
+use super::view::{ClusterView, Member, RegionPlacement, TokenRecord};
 
 const MEMBERS_PER_PAGE: u32 = 32;
 /// Small, because every node receives the page of every region that moves.
@@ -132,6 +132,15 @@ impl ClusterView {
             base_version,
             pages,
         }
+    }
+
+    /// Like [`encode_update`](Self::encode_update), for a remote host, whose view has no tokens.
+    pub(crate) fn encode_host_update(&self, base_version: LogId) -> ViewUpdate {
+        let mut update = self.encode_update(base_version);
+        if let Some(page) = (update.pages.iter_mut()).find(|page| page.key == PageKey::Tokens) {
+            page.contents = encode_value(&Vec::<TokenRecord>::new());
+        }
+        update
     }
 
     /// Returns a summary that differs from that of any copy with a missing or an older page.

@@ -20,6 +20,7 @@ impl NodeCore {
             .relay
             .run_timers(context.replication.get_outbox_mut(), context.now.monotonic);
         self.context.run_request_timers();
+        (self.context.host_sessions).run_timers(self.context.now.monotonic);
         self.release_idle_salvage_blobs();
         self.update_checkpoint_pause();
         self.regions.run_timers(&mut self.context)?;
@@ -35,6 +36,7 @@ impl NodeCore {
             }
             self.control
                 .process(&mut self.context, &mut self.regions, &self.shards);
+            self.host_gateway.update_sessions(&mut self.context);
             self.shards.process(&mut self.context)?;
             has_progress |= self.run_store_jobs();
             has_progress |= self.dispatch_route_changes();

@@ -24,6 +24,7 @@ use crate::config::{CoreConfig, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
 use crate::error::{FatalError, PacketError};
+use crate::host_gateway::HostGateway;
 use crate::legacy::SealRecords;
 use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
@@ -45,6 +46,7 @@ pub struct NodeCore {
     shards: ShardHost,
     account_locator: AccountLocator,
     deferred_requests: submission::DeferredRequests,
+    host_gateway: HostGateway,
     responses: VecDeque<(RequestId, RequestResult)>,
     shutdown_deadline: Option<Duration>,
     fatal_error: Option<FatalError>,
@@ -101,6 +103,7 @@ impl NodeCore {
             shards: ShardHost::default(),
             account_locator: AccountLocator::default(),
             deferred_requests: Default::default(),
+            host_gateway: HostGateway::default(),
             responses: VecDeque::new(),
             shutdown_deadline: None,
             fatal_error: None,
@@ -239,6 +242,7 @@ impl NodeCore {
             Some(self.context.replication.get_next_timeout()),
             self.context.outbound_requests.get_next_timeout(),
             self.context.relay.get_next_timeout(),
+            self.context.host_sessions.get_next_timeout(),
             self.context.slices.get_next_timeout(),
             (self.context.command_traffic).get_next_timeout(self.context.now.monotonic),
             self.regions.get_next_timeout(),

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use super::NodeCore;
 use crate::config::{NodeRole, Now};
 use crate::error::PacketError;
-use crate::host_sessions::{HostSession, SessionId, SessionOutput, hash_secret};
-use crate::message::host::{Hello, HostMessage, StorageMessage, decode_session_packet};
+use crate::host_gateway::{Greeting, check_request};
+use crate::host_sessions::{SessionId, SessionOutput};
+use crate::message::host::{HostMessage, StorageMessage, decode_session_packet};
+use crate::message::{Request, RequestId};
 
 impl NodeCore {
     /// Starts the session of a host's new connection. Its first packet must hold the host's token.
@@ -33,16 +35,28 @@ impl NodeCore {
         packet: Bytes,
     ) -> Result<(), PacketError> {
         self.handle_host_activity(now, session);
-        let messages = decode_session_packet(&packet).inspect_err(|error| {
+        self.context.slices.charge_input(packet.len());
+        let result = self.handle_host_messages(session, &packet);
+        result.inspect_err(|error| {
             (self.context.host_sessions).refuse_session(session, error.to_string(), false)
-        })?;
-        for message in messages {
-            match message {
-                HostMessage::Hello(hello) => self.handle_hello(session, *hello),
-                HostMessage::Offer(region, offer) => {
-                    self.context.host_sessions.set_offer(session, region, offer)
-                }
-                _ => {}
+        })
+    }
+
+    fn handle_host_messages(
+        &mut self,
+        session: SessionId,
+        packet: &[u8],
+    ) -> Result<(), PacketError> {
+        if self.context.host_sessions.get_session(session).is_none() {
+            let access_status = self.get_access_status(self.context.now.monotonic);
+            if let Some(Greeting::Hello(hello)) = decode_session_packet(packet)?.pop() {
+                (self.host_gateway).handle_hello(&mut self.context, session, access_status, *hello);
+            }
+            return Ok(());
+        }
+        for message in decode_session_packet(packet)? {
+            if self.context.host_sessions.is_open(session) && self.fatal_error.is_none() {
+                self.handle_host_message(session, message);
             }
         }
         Ok(())
@@ -52,7 +66,7 @@ impl NodeCore {
     pub fn handle_host_activity(&mut self, now: Now, session: SessionId) {
         self.context.set_time(now);
         if let Some(session) = self.context.host_sessions.get_session_mut(session) {
-            session.receive_time = self.context.now.monotonic;
+            session.record_activity(self.context.now.monotonic);
         }
     }
 
@@ -67,27 +81,37 @@ impl NodeCore {
         self.context.host_sessions.poll_output()
     }
 
-    fn handle_hello(&mut self, id: SessionId, hello: Hello) {
+    fn handle_host_message(&mut self, session: SessionId, message: HostMessage) {
         let context = &mut self.context;
-        let token_hash = hash_secret(&hello.token);
-        if context.config.bootstrap_token_hash != Some(token_hash) {
-            return (context.host_sessions).refuse_session(id, "the token is unknown", true);
+        match message {
+            HostMessage::Hello(_) => {
+                (context.host_sessions).refuse_session(session, "`Hello` was repeated", false)
+            }
+            HostMessage::Offer(region, offer) => {
+                context.host_sessions.set_offer(session, region, offer)
+            }
+            HostMessage::Request(id, request) => self.submit_host_request(session, id, request),
+            HostMessage::WriterRequest {
+                id,
+                request,
+                timeout,
+                ..
+            } => (self.host_gateway).send_writer_request(context, (session, id), request, timeout),
+            HostMessage::Pong => {}
+            _ => {}
         }
-        let session = HostSession::new(
-            hello.descriptor,
-            token_hash,
-            hello.max_format_version,
-            hello.view_version,
-            context.now.monotonic,
-        );
-        context.host_sessions.accept_session(id, session);
-        let welcome = StorageMessage::Welcome {
-            world_id: context.config.world_id,
-            node: context.config.node_id,
-            caller: "bootstrap".to_owned(),
-            seed_peers: context.config.seed_peers.clone().into_iter().collect(),
-            clock_rate: context.config.clock_rate,
-        };
-        context.host_sessions.send_message(id, &welcome);
+    }
+
+    fn submit_host_request(&mut self, session: SessionId, host_id: RequestId, request: Request) {
+        let now = self.context.now;
+        let access_status = self.get_access_status(now.monotonic);
+        match check_request(&self.context, session, access_status, &request) {
+            Ok(()) => {
+                let id = self.submit_request(now, request);
+                self.host_gateway.add_request((session, host_id), id);
+            }
+            Err(error) => (self.context.host_sessions)
+                .send_message(session, &StorageMessage::Response(host_id, Err(error))),
+        }
     }
 }

@@ -107,7 +107,7 @@ impl NodeCore {
                 .insert(read_id, id);
         } else if let Some(id) = self.deferred_requests.committed_token_changes.remove(&id) {
             let result = result.map(|_| Response::Control(ControlResponse::Done));
-            self.responses.push_back((id, result));
+            self.deliver_response(id, result);
         } else if let Some(request) = self.deferred_requests.awaiting_view.remove(&id)
             && result.is_ok()
         {
@@ -115,7 +115,14 @@ impl NodeCore {
             self.deferred_requests.driver_ids.insert(sent_id, id);
         } else {
             let id = self.deferred_requests.driver_ids.remove(&id).unwrap_or(id);
-            self.responses.push_back((id, result));
+            self.deliver_response(id, result);
+        }
+    }
+
+    fn deliver_response(&mut self, id: RequestId, result: RequestResult) {
+        match self.host_gateway.is_awaiting(id) {
+            true => (self.host_gateway).handle_response(&mut self.context, id, result),
+            false => self.responses.push_back((id, result)),
         }
     }
 
