@@ -10,8 +10,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::{AccountMemory, AccountPager, AccountTable, EvictedAccounts, RegionId};
 
+use super::writer_context::WriterResources;
 use crate::config::CoreConfig;
-use crate::context::Context;
 
 /// A node's sweeps visit this many accounts per [`SWEEP_INTERVAL`], which takes under a millisecond.
 const SWEEP_SLOT_COUNT: usize = 2048;
@@ -165,12 +165,12 @@ impl AccountCache {
 /// Continues the sweep of a table within the node's budget, and records its memory. Returns when the
 /// sweep needs another call. A job frees what it adds to `evicted`.
 pub(super) fn advance_table(
-    context: &mut Context,
+    resources: WriterResources,
     key: (RegionId, TableKind),
     mut pager: AccountPager,
     mut evicted: EvictedAccounts,
 ) -> Option<Duration> {
-    let (cache, now) = (&mut context.account_cache, context.now.monotonic);
+    let (cache, now) = (resources.account_cache, resources.now);
     if pager.get_table().is_sweeping() {
         if now >= cache.sweep_refill_time {
             (cache.sweep_budget, cache.sweep_refill_time) =
@@ -182,9 +182,9 @@ pub(super) fn advance_table(
             cache.evicted_account_count += evicted.count_accounts() as u64;
         }
     }
-    cache.record_table(&context.config, key, pager.get_table());
+    cache.record_table(resources.config, key, pager.get_table());
     if !evicted.is_empty() {
-        context.account_jobs.drop_value(evicted);
+        resources.account_jobs.drop_value(evicted);
     }
     (pager.get_table().is_sweeping()).then_some(cache.sweep_refill_time)
 }

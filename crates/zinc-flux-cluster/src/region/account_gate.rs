@@ -11,14 +11,14 @@ mod parked_request;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader, RegionState};
+use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader};
 use zinc_flux_replication::LogId;
 
 use self::claim_queue::ClaimQueue;
 use self::parked_request::{MissingAccounts, ParkedRequest, SearchState};
 use super::account_search::{read_resolutions, request_partial_resolutions, request_resolutions};
 use super::cut_pacing::MarkerGate;
-use crate::context::Context;
+use super::writer_context::WriterContext;
 use crate::message::{
     AnyRegionRequest, Claimant, Grant, MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest,
     RequestError, RequestId, RequestResult, Resolution, ShardId,
@@ -68,7 +68,7 @@ struct FinishedSearch {
 }
 
 #[derive(Default)]
-pub(super) struct AccountGate {
+pub(crate) struct AccountGate {
     committed_pointer_version: u64,
     next_tick_time: Option<Duration>,
     /// In order of arrival.
@@ -129,14 +129,11 @@ fn find_offer_wait(leader: &mut RegionLeader, request: &AnyRegionRequest) -> Opt
 impl AccountGate {
     /// Returns the next request that can run: a released one, or else one from `pop_request` that
     /// need not wait. The caller executes it, and then calls [`finish_request`](Self::finish_request).
-    pub fn poll_request(
+    pub fn poll_request<C: WriterContext>(
         &mut self,
-        context: &mut Context,
+        context: &mut C,
         leader: &mut RegionLeader,
-        mut pop_request: impl FnMut(
-            &mut Context,
-            &mut RegionLeader,
-        ) -> Option<(ReplyTo, AnyRegionRequest)>,
+        mut pop_request: impl FnMut(&mut C, &mut RegionLeader) -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         self.release_request(context, leader).or_else(|| {
             loop {
@@ -151,19 +148,19 @@ impl AccountGate {
     /// Returns `request` if it can run now. Otherwise it is parked or answered.
     fn admit_request(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &mut RegionLeader,
         (reply_to, request): (ReplyTo, AnyRegionRequest),
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         match request {
             AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(trace)) => {
                 // Two hosts that retry in every tick could otherwise revoke each other forever.
-                let now = context.now.monotonic;
+                let now = context.get_time();
                 if leader.is_claim_reserved(trace.account)
                     && (self.next_tick_time).is_some_and(|time| now < time + MAX_TICK_LATENESS)
                     && (self.is_tick_urgent(now) || !trace.is_urgent)
                 {
-                    context.respond(reply_to, Err(RequestError::Timeout));
+                    context.refuse_write(reply_to, RequestError::Timeout);
                     return None;
                 }
                 if let Some(grant) = trace.revoked_grant {
@@ -178,6 +175,7 @@ impl AccountGate {
                 }
                 let listed_count = leader.count_accounts().min(MAX_BATCH_ACCOUNT_COUNT);
                 context
+                    .get_resources()
                     .slices
                     .charge_cost(listed_count * LISTED_ACCOUNT_COST);
                 leader.append_barrier();
@@ -222,7 +220,7 @@ impl AccountGate {
 
     fn park_request(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &RegionLeader,
         (reply_to, request): (ReplyTo, AnyRegionRequest),
         accounts: MissingAccounts,
@@ -230,9 +228,9 @@ impl AccountGate {
         offer_wait: Option<Duration>,
     ) {
         if self.parked_cost >= MAX_PARKED_COST {
-            return context.respond(reply_to, Err(RequestError::Overloaded));
+            return context.refuse_write(reply_to, RequestError::Overloaded);
         }
-        let now = context.now.monotonic;
+        let now = context.get_time();
         self.parked_count += 1;
         let mut parked = ParkedRequest {
             number: self.parked_count,
@@ -259,7 +257,7 @@ impl AccountGate {
     /// request's next review.
     fn advance_search(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         region: RegionId,
         parked: &mut ParkedRequest,
     ) {
@@ -267,7 +265,7 @@ impl AccountGate {
             let accounts: Vec<_> = (parked.accounts.list_unresolved())
                 .filter(|&(account, _)| self.claims.may_search(parked.number, account))
                 .collect();
-            if time > context.now.monotonic {
+            if time > context.get_time() {
                 self.schedule_review(time);
             } else if !accounts.is_empty() {
                 let origin = match parked.request {
@@ -285,13 +283,12 @@ impl AccountGate {
 
     fn start_search(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         region: RegionId,
         origin: SearchOrigin,
         accounts: Vec<(AccountId, MissingAccount)>,
     ) -> RequestId {
-        let is_urgent =
-            origin == SearchOrigin::Commands || self.is_tick_urgent(context.now.monotonic);
+        let is_urgent = origin == SearchOrigin::Commands || self.is_tick_urgent(context.get_time());
         let id = request_resolutions(context, Claimant { region, is_urgent }, accounts.clone());
         self.pending_searches.insert(id, (origin, accounts));
         id
@@ -299,14 +296,14 @@ impl AccountGate {
 
     /// Fetches the finished part of the pending search of `parked`, so that one account in a silent
     /// region fails no command on other accounts. The deadline is extended for that, once.
-    fn end_search(&mut self, context: &mut Context, region: RegionId, parked: &mut ParkedRequest) {
+    fn end_search(&mut self, context: &mut impl WriterContext, parked: &mut ParkedRequest) {
         if let SearchState::Pending(search_id) = parked.search
             && let Some(search) = self.pending_searches.get(&search_id).cloned()
         {
-            let id = request_partial_resolutions(context, region, search_id);
+            let id = request_partial_resolutions(context, search_id);
             self.pending_searches.insert(id, search);
             parked.search = SearchState::Ending(id);
-            parked.deadline = context.now.monotonic + RETRY_DELAY;
+            parked.deadline = context.get_time() + RETRY_DELAY;
         }
     }
 
@@ -360,15 +357,14 @@ impl AccountGate {
     /// It precedes each series of [`poll_request`](Self::poll_request) calls.
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &mut RegionLeader,
-        state: &RegionState,
         next_tick_time: Option<Duration>,
         admits_markers: bool,
     ) {
-        let now = context.now.monotonic;
+        let now = context.get_time();
         self.next_tick_time = next_tick_time;
-        self.committed_pointer_version = state.get_pointer_version();
+        self.committed_pointer_version = context.get_committed_pointer_version();
         leader.set_committed_pointer_version(self.committed_pointer_version);
         leader.expire_tick_locations(now);
         let (mut weight, mut has_remainder) = (0, false);
@@ -447,9 +443,9 @@ impl AccountGate {
 
     /// Releases each request that lacks no result, unless an earlier one waits for one of its
     /// accounts and may create it.
-    fn recheck_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+    fn recheck_requests(&mut self, context: &mut impl WriterContext, leader: &mut RegionLeader) {
         for mut parked in std::mem::take(&mut self.parked_requests) {
-            if parked.awaits_only_search(context.now.monotonic) {
+            if parked.awaits_only_search(context.get_time()) {
                 self.schedule_review(parked.deadline);
                 self.parked_requests.push(parked);
                 continue;
@@ -467,16 +463,16 @@ impl AccountGate {
                 (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
             }
             (parked.offer_deadline).take_if(|time| {
-                *time <= context.now.monotonic || find_offer_wait(leader, &parked.request).is_none()
+                *time <= context.get_time() || find_offer_wait(leader, &parked.request).is_none()
             });
             let is_ready = parked.offer_deadline.is_none()
                 && parked.accounts.list_unresolved().next().is_none()
                 && !(parked.accounts.list_accounts())
                     .any(|(account, _)| self.claims.has_predecessor(parked.number, account));
-            if !is_ready && context.now.monotonic >= parked.deadline {
-                self.end_search(context, leader.get_id(), &mut parked);
+            if !is_ready && context.get_time() >= parked.deadline {
+                self.end_search(context, &mut parked);
             }
-            if is_ready || context.now.monotonic >= parked.deadline {
+            if is_ready || context.get_time() >= parked.deadline {
                 (self.claims).remove_request(parked.number, parked.accounts.list_claims());
                 self.released_requests.push_back(parked);
                 continue;
@@ -490,10 +486,10 @@ impl AccountGate {
     /// receiver thus delays transfers before its outbox refuses them.
     fn release_request(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &mut RegionLeader,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
-        let now = context.now.monotonic;
+        let now = context.get_time();
         let get_deadline = |parked: &ParkedRequest| parked.start_time + MAX_SHORT_WAIT;
         let index = (self.released_requests.iter())
             .position(|parked| get_deadline(parked) <= now || parked.fits_outbox(leader));
@@ -502,7 +498,7 @@ impl AccountGate {
             return None;
         };
         self.parked_cost -= parked.cost;
-        (context.slices).charge_cost(parked.granted_accounts.len() * CREATION_COST);
+        (context.get_resources().slices).charge_cost(parked.granted_accounts.len() * CREATION_COST);
         self.request_grants = parked.granted_accounts;
         leader.set_committed_pointer_version(parked.committed_pointer_version);
         for (account, region) in parked.accounts.list_locations() {

@@ -1,39 +1,32 @@
 //! A leader's requests to its node's account locator.
 
-use zinc_flux_ledger::{AccountId, MissingAccount, RegionId};
+use zinc_flux_ledger::{AccountId, MissingAccount};
 
-use crate::context::Context;
+use super::writer_context::WriterContext;
 use crate::message::{
-    AnyRequest, Claimant, Destination, LOCATOR_TIMEOUT, LocatorRequest, RegistryResponse,
-    RequestId, RequestResult, Resolution, Response,
+    AnyRequest, Claimant, LOCATOR_TIMEOUT, LocatorRequest, RegistryResponse, RequestId,
+    RequestResult, Resolution, Response,
 };
-use crate::request::Requester;
 
 pub(super) fn request_resolutions(
-    context: &mut Context,
+    context: &mut impl WriterContext,
     claimant: Claimant,
     accounts: Vec<(AccountId, MissingAccount)>,
 ) -> RequestId {
     let request = LocatorRequest::Resolve(claimant, accounts);
-    send_to_locator(context, claimant.region, request)
+    send_to_locator(context, request)
 }
 
 /// Requests the results that the search `id` has so far. Its own response then lacks them.
 pub(super) fn request_partial_resolutions(
-    context: &mut Context,
-    region: RegionId,
+    context: &mut impl WriterContext,
     id: RequestId,
 ) -> RequestId {
-    send_to_locator(context, region, LocatorRequest::TakeResolutions(id))
+    send_to_locator(context, LocatorRequest::TakeResolutions(id))
 }
 
-fn send_to_locator(context: &mut Context, region: RegionId, request: LocatorRequest) -> RequestId {
-    context.send_request_as(
-        Requester::RegionLeader(region),
-        Destination::Local,
-        AnyRequest::Locator(request),
-        LOCATOR_TIMEOUT,
-    )
+fn send_to_locator(context: &mut impl WriterContext, request: LocatorRequest) -> RequestId {
+    context.send_request(AnyRequest::Locator(request), LOCATOR_TIMEOUT)
 }
 
 /// Returns one resolution for each of a request's `account_count` accounts.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{QuantityId, Refusal, RegionLeader, RegionState};
 
-use crate::message::{CellRange, MAX_READ_VALUE_COUNT, RequestError};
+use crate::message::{CellRange, MAX_READ_VALUE_COUNT, RegionRequest, RequestError};
 use crate::request::ReplyTo;
 
 /// Further reads that must wait are refused with `Overloaded`.
@@ -52,6 +52,27 @@ impl CellSelection {
         })
     }
 
+    /// Returns the cells in `state`, or `None` if they need a checkpoint.
+    pub fn read_cells(&self, state: &RegionState) -> Option<CellRange> {
+        self.collect_range(state.get_tick(), |quantity| {
+            let column = state
+                .get_column(quantity)
+                .filter(|column| column.is_current())?;
+            let mut values = Vec::new();
+            column.append_range(self.cells.clone(), &mut values);
+            Some(values)
+        })
+    }
+
+    /// Returns the request that names these quantities and cells explicitly.
+    pub fn into_request(self) -> RegionRequest {
+        RegionRequest::ReadCells {
+            quantities: Some(self.quantities),
+            first_cell: self.cells.start as u32,
+            cell_count: Some(self.cells.len() as u32),
+        }
+    }
+
     fn collect_range(
         &self,
         tick: u64,
@@ -68,34 +89,26 @@ impl CellSelection {
 
 /// The reads that wait for a checkpoint.
 #[derive(Default)]
-pub(super) struct CellReads {
+pub(crate) struct CellReads {
     waiting_reads: VecDeque<(ReplyTo, CellSelection)>,
     next_checkpoint_time: Duration,
 }
 
 impl CellReads {
-    /// Returns the cells of `selection`, or `None` if the read has begun to wait.
-    pub fn read_or_wait(
+    /// Makes a read of existing `quantities` and cells wait for the next checkpoint.
+    pub fn push_read(
         &mut self,
-        state: &RegionState,
         reply_to: ReplyTo,
-        selection: CellSelection,
-    ) -> Result<Option<CellRange>, RequestError> {
-        let range = selection.collect_range(state.get_tick(), |quantity| {
-            let column = state
-                .get_column(quantity)
-                .filter(|column| column.is_current())?;
-            let mut values = Vec::new();
-            column.append_range(selection.cells.clone(), &mut values);
-            Some(values)
-        });
-        if range.is_none() {
-            if self.waiting_reads.len() >= MAX_WAITING_READ_COUNT {
-                return Err(RequestError::Overloaded);
-            }
-            self.waiting_reads.push_back((reply_to, selection));
+        quantities: Vec<QuantityId>,
+        first_cell: u32,
+        cell_count: u32,
+    ) -> Result<(), RequestError> {
+        if self.waiting_reads.len() >= MAX_WAITING_READ_COUNT {
+            return Err(RequestError::Overloaded);
         }
-        Ok(range)
+        let cells = first_cell as usize..(first_cell + cell_count) as usize;
+        (self.waiting_reads).push_back((reply_to, CellSelection { quantities, cells }));
+        Ok(())
     }
 
     /// Adds a checkpoint to the open record if one is due, and returns the results that it backs.

@@ -6,27 +6,12 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use zinc_flux_ledger::{DeferrableRecord, LinkExchange, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
+use zinc_flux_replication::{GroupError, GroupId, Replication};
 
-use crate::message::{AnyRegionRequest, RegionResponse, RequestError};
+use super::writer_context::{DeferredResponses, OutgoingRecord, UncommittedRecords, Urgency};
 use crate::request::ReplyTo;
-
-/// [`Replication::propose`] or [`Replication::stage_entry`].
-pub(super) type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, GroupError>;
-
-/// What is sent once a record commits.
-pub(super) enum DeferredResponse {
-    Ready(RegionResponse),
-    /// An error, which may depend on uncommitted records like any other response.
-    Failed(RequestError),
-    /// The result of this read of the committed state.
-    Read(AnyRegionRequest),
-}
-
-pub(super) type DeferredResponses = Vec<(ReplyTo, DeferredResponse)>;
 
 struct ProposedRecord {
     index: u64,
@@ -54,12 +39,10 @@ impl CommittedTick {
 pub(super) struct CommitQueue {
     group: GroupId,
     term: u64,
-    /// The responses that wait for the open record.
-    open_responses: DeferredResponses,
-    /// The cost of applying the writes in the open record.
-    open_apply_cost: usize,
     records: VecDeque<ProposedRecord>,
     byte_count: usize,
+    /// The origins of the responses whose record was not proposed.
+    failed_origins: Vec<ReplyTo>,
 }
 
 impl CommitQueue {
@@ -67,10 +50,9 @@ impl CommitQueue {
         Self {
             group,
             term,
-            open_responses: Vec::new(),
-            open_apply_cost: 0,
             records: VecDeque::new(),
             byte_count: 0,
+            failed_origins: Vec::new(),
         }
     }
 
@@ -78,12 +60,11 @@ impl CommitQueue {
         self.records.len()
     }
 
-    pub fn count_bytes(&self) -> usize {
-        self.byte_count
-    }
-
-    pub fn add_apply_cost(&mut self, cost: usize) {
-        self.open_apply_cost += cost;
+    pub fn get_uncommitted_records(&self) -> UncommittedRecords {
+        UncommittedRecords {
+            record_count: self.records.len(),
+            byte_count: self.byte_count,
+        }
     }
 
     /// Returns the cost of applying the writes in the oldest record.
@@ -91,28 +72,27 @@ impl CommitQueue {
         self.records.front().map_or(0, |record| record.apply_cost)
     }
 
-    /// Attaches `response` to the next proposed record.
-    pub fn defer_response(&mut self, reply_to: ReplyTo, response: DeferredResponse) {
-        self.open_responses.push((reply_to, response));
-    }
-
-    /// Proposes `record`. If that fails, the speculative state has diverged from the log, so the
-    /// replica steps down.
+    /// Proposes `outgoing`, which must have a record, and returns its log index. If that fails, the
+    /// speculative state has diverged from the log, so the replica steps down.
     pub fn propose_record(
         &mut self,
         replication: &mut Replication,
-        propose: ProposeFunction,
-        record: Bytes,
-        deferrable: Option<DeferrableRecord>,
-    ) -> Option<LogId> {
+        outgoing: OutgoingRecord,
+    ) -> Option<u64> {
+        let record = outgoing.record.expect("an empty record is not proposed");
         let (group, byte_count) = (self.group, record.len());
-        let id = match propose(replication, group, record) {
+        let result = match outgoing.urgency {
+            Urgency::Immediate => replication.propose(group, record),
+            Urgency::Staged => replication.stage_entry(group, record),
+        };
+        let id = match result {
             Ok(id) => id,
             Err(error) => {
                 if !matches!(error, GroupError::NotLeader { .. }) {
                     tracing::error!(region = group.0, %error, "record was not proposed");
                 }
                 replication.step_down(group);
+                (self.failed_origins).extend(outgoing.responses.into_iter().map(|entry| entry.0));
                 return None;
             }
         };
@@ -120,22 +100,21 @@ impl CommitQueue {
         self.records.push_back(ProposedRecord {
             index: id.index,
             byte_count,
-            apply_cost: std::mem::take(&mut self.open_apply_cost),
-            deferrable,
-            responses: std::mem::take(&mut self.open_responses),
+            apply_cost: outgoing.apply_cost,
+            deferrable: outgoing.deferrable,
+            responses: outgoing.responses,
         });
         self.byte_count += byte_count;
-        Some(id)
+        Some(id.index)
     }
 
-    /// Ends an open record that stayed empty, as after a duplicate command. Its responses wait for
+    /// Takes the `responses` of a record that stayed empty, as after a duplicate command. They wait for
     /// the previous record, which may hold the original. They are returned if there is none.
-    pub fn skip_empty_record(&mut self) -> DeferredResponses {
-        self.open_apply_cost = 0;
+    pub fn skip_empty_record(&mut self, mut responses: DeferredResponses) -> DeferredResponses {
         if let Some(previous_record) = self.records.back_mut() {
-            previous_record.responses.append(&mut self.open_responses);
+            previous_record.responses.append(&mut responses);
         }
-        std::mem::take(&mut self.open_responses)
+        responses
     }
 
     /// Returns whether the oldest record is deferrable, if it has log index `index`. Its frames can
@@ -161,6 +140,6 @@ impl CommitQueue {
 
     pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
         let responses = self.records.into_iter().flat_map(|record| record.responses);
-        (responses.chain(self.open_responses)).map(|(reply_to, _)| reply_to)
+        (responses.map(|(reply_to, _)| reply_to)).chain(self.failed_origins)
     }
 }

@@ -41,7 +41,7 @@ impl SnapshotPacer {
 }
 
 /// Whether one leader may log the markers that it has received.
-pub(super) struct MarkerGate {
+pub(crate) struct MarkerGate {
     /// The highest epoch of a received marker that retains a snapshot.
     requested_epoch: u64,
     admitted_epoch: u64,
@@ -50,10 +50,10 @@ pub(super) struct MarkerGate {
 }
 
 impl MarkerGate {
-    pub fn new(state: &RegionState) -> Self {
+    pub fn new(admitted_epoch: u64) -> Self {
         Self {
             requested_epoch: 0,
-            admitted_epoch: state.get_epoch(),
+            admitted_epoch,
             retry_time: None,
         }
     }
@@ -69,7 +69,7 @@ impl MarkerGate {
     }
 
     /// Asks `pacer` to admit the requested snapshot of `state`, if there is one.
-    pub fn request_admission(
+    pub(super) fn request_admission(
         &mut self,
         now: Duration,
         state: &RegionState,

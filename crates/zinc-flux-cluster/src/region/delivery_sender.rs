@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::{
-    DeliveryReceipt, RegionId, RegionLeader, RegionPhase, RegionState, StreamId,
-};
+use zinc_flux_ledger::{RegionId, RegionState, StreamId};
 
 use super::account_jobs::report_damaged_state;
+use super::writer_context::WriterNotice;
 use crate::context::Context;
 use crate::message::{
     AnyRequest, Destination, RegionPeerRequest, RegionResponse, RequestId, RequestResult, Response,
@@ -24,9 +23,6 @@ const MAX_PIPELINED_BYTES: usize = 4 << 20;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// How long receipts wait for a record that is written anyway, while they cover few bytes.
-const MAX_RELEASE_DELAY: Duration = Duration::from_secs(2);
-const MAX_UNRELEASED_BYTES: usize = 64 << 10;
 
 /// The transmission to one region.
 #[derive(Default)]
@@ -52,9 +48,6 @@ struct PendingBatch {
 pub(super) struct DeliverySender {
     sessions: BTreeMap<StreamId, Session>,
     pending_batches: BTreeMap<RequestId, PendingBatch>,
-    unlogged_receipts: BTreeMap<StreamId, DeliveryReceipt>,
-    unreleased_bytes: usize,
-    release_time: Option<Duration>,
 }
 
 impl DeliverySender {
@@ -108,15 +101,18 @@ impl DeliverySender {
     }
 
     /// Returns whether `id` is the request of a batch.
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.pending_batches.contains_key(&id)
+    }
+
+    /// Returns the receipt that the writer must log, if `result` has a new one.
     pub fn handle_response(
         &mut self,
         now: Duration,
         id: RequestId,
         result: &RequestResult,
-    ) -> bool {
-        let Some(batch) = self.pending_batches.remove(&id) else {
-            return false;
-        };
+    ) -> Option<WriterNotice> {
+        let (batch, mut notice) = (self.pending_batches.remove(&id)?, None);
         let session =
             (self.sessions.get_mut(&batch.stream)).expect("a session outlives its batches");
         session.pending_batch_count -= 1;
@@ -125,9 +121,11 @@ impl DeliverySender {
             && receipt.sequence > session.acknowledged_sequence
         {
             session.acknowledged_sequence = receipt.sequence;
-            self.unlogged_receipts.insert(batch.stream, receipt);
-            self.unreleased_bytes += batch.byte_count;
-            self.release_time.get_or_insert(now + MAX_RELEASE_DELAY);
+            notice = Some(WriterNotice::Receipt {
+                stream: batch.stream,
+                receipt,
+                byte_count: batch.byte_count,
+            });
         }
         if session.acknowledged_sequence >= batch.last_sequence {
             (session.failure_count, session.needs_probe) = (0, false);
@@ -145,28 +143,7 @@ impl DeliverySender {
             session.retry_time =
                 now + compute_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, session.failure_count);
         }
-        true
-    }
-
-    /// Logs the receipts if `leader` has an open record, or if they have waited long enough.
-    pub fn log_due_receipts(&mut self, now: Duration, leader: &mut RegionLeader) {
-        if self
-            .release_time
-            .is_some_and(|time| time <= now || leader.get_open_record_bytes() > 0)
-            || self.unreleased_bytes > MAX_UNRELEASED_BYTES
-            || leader.get_phase() == RegionPhase::Stopped
-        {
-            self.log_receipts(leader);
-        }
-    }
-
-    pub fn log_receipts(&mut self, leader: &mut RegionLeader) {
-        if self.release_time.take().is_some() {
-            self.unreleased_bytes = 0;
-            for (stream, receipt) in std::mem::take(&mut self.unlogged_receipts) {
-                leader.release_deliveries(stream, receipt);
-            }
-        }
+        notice
     }
 
     /// Iterates over the regions that have repeatedly refused a batch or not answered.
@@ -177,8 +154,6 @@ impl DeliverySender {
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let retry_times = self.sessions.values().map(|session| session.retry_time);
-        (retry_times.chain(self.release_time))
-            .filter(|&time| time > now)
-            .min()
+        retry_times.filter(|&time| time > now).min()
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
-use zinc_flux_replication::{GroupId, GroupSet, LogId, NodeId};
+use zinc_flux_replication::{GroupId, GroupSet, NodeId};
 
 use super::backlog::STEP_BYTES;
 use super::commit_latency::CommitLatency;
@@ -70,11 +70,11 @@ impl RegionHost {
         prefetch_struct(replica);
         let leadership = replica.leadership.as_mut().ok_or(error)?;
         let (leader, start) = leadership.check_out_leader(context, &replica.state)?;
-        if let Some(time) = leadership.schedule.next_tick_time {
+        if let Some(time) = leadership.writer.schedule.next_tick_time {
             let busy_tick_count = context.config.tuning.busy_tick_count;
             (self.frame_clock).record_tick(start.time, time - start.time, busy_tick_count);
         }
-        Ok((self.checkouts).begin_checkout(leader, leadership.term, start))
+        Ok((self.checkouts).begin_checkout(leader, leadership.server.term, start))
     }
 
     pub fn stage_tick(
@@ -92,9 +92,9 @@ impl RegionHost {
         };
         let replica = self.find_leader(sealed.checkout).ok_or(error)?;
         let leadership = replica.leadership.as_mut().ok_or(error)?;
-        leadership.schedule.record_cost(sealed.cost);
-        let (id, requires_advance) = leadership.stage_tick(context, tick);
-        let commit_id = id.map(|LogId { index, .. }| CommitId {
+        leadership.writer.schedule.record_cost(sealed.cost);
+        let (index, requires_advance) = leadership.stage_tick(context, &replica.state, tick);
+        let commit_id = index.map(|index| CommitId {
             region,
             term,
             index,
@@ -116,7 +116,7 @@ impl RegionHost {
         } else if let Some(replica) = self.find_leader(checkout)
             && let Some(leadership) = &mut replica.leadership
         {
-            leadership.leader = Some(tick.roll_back());
+            leadership.writer.leader = Some(tick.roll_back());
             if has_panicked {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Panic);
             }
@@ -137,7 +137,7 @@ impl RegionHost {
     /// Returns the replica that issued `checkout`, if it still leads in that term.
     fn find_leader(&mut self, checkout: Checkout) -> Option<&mut Replica> {
         let replica = self.replicas.get_mut(checkout.region)?;
-        (replica.leadership.as_ref()?.term == checkout.term).then_some(replica)
+        (replica.leadership.as_ref()?.server.term == checkout.term).then_some(replica)
     }
 
     /// Whether a tick is open and has not exceeded `open_tick_timeout`.
@@ -196,7 +196,7 @@ impl RegionHost {
             context.send_route(node, get_group_id(address.to));
             return Ok(());
         };
-        let exchange = &mut leadership.exchange;
+        let exchange = &mut leadership.server.exchange;
         let result = receive_frame(context, node, &address, message, exchange, state);
         if exchange.has_pending_work() {
             self.replicas.mark_dirty(address.to);
@@ -221,7 +221,7 @@ impl RegionHost {
         }
         for (region, link) in links {
             if let Some(leadership) = self.mark_leader_dirty(region) {
-                leadership.exchange.handle_peer_changed(link);
+                leadership.server.exchange.handle_peer_changed(link);
             }
         }
     }
@@ -239,9 +239,7 @@ impl RegionHost {
         result: RequestResult,
     ) {
         if let Some(leadership) = self.mark_leader_dirty(region) {
-            leadership
-                .writes
-                .handle_response(context.now.monotonic, id, result);
+            leadership.handle_response(context.now.monotonic, id, result);
         }
     }
 
@@ -410,7 +408,8 @@ impl RegionHost {
     /// Whether every handover has ended and every proposed record has committed.
     pub fn is_drained(&self) -> bool {
         self.iter_leaderships().all(|leadership| {
-            !leadership.handover.is_active() && leadership.commit_queue.count_records() == 0
+            !leadership.server.handover.is_active()
+                && leadership.server.commit_queue.count_records() == 0
         })
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zinc_flux_ledger::{AccountId, MessageScan, MissingAccount, RegionId, RegionLeader};
 
 use super::account_search::{read_resolutions, request_resolutions};
-use crate::context::Context;
+use super::writer_context::WriterContext;
 use crate::message::{Claimant, MAX_BATCH_ACCOUNT_COUNT, RequestId, RequestResult, Resolution};
 use crate::request::compute_backoff;
 
@@ -37,7 +37,7 @@ struct Addressee {
 type SearchedAccounts = Vec<(AccountId, u64)>;
 
 #[derive(Default)]
-pub(super) struct MessageRouter {
+pub(crate) struct MessageRouter {
     addressees: BTreeMap<AccountId, Addressee>,
     retries: BTreeSet<(Duration, AccountId)>,
     pending_searches: BTreeMap<RequestId, SearchedAccounts>,
@@ -75,8 +75,8 @@ impl MessageRouter {
         self.retries.insert((time, account));
     }
 
-    pub fn advance(&mut self, context: &mut Context, leader: &mut RegionLeader) {
-        let now = context.now.monotonic;
+    pub fn advance(&mut self, context: &mut impl WriterContext, leader: &mut RegionLeader) {
+        let now = context.get_time();
         if now < self.resume_time {
             return;
         }

@@ -1,7 +1,8 @@
 //! The region replicas of one node.
 //!
-//! A [`RegionHost`] holds one `Replica` per region, which holds a `Leadership` while it leads. Each
-//! other module owns one part of these three, and imports none of them, apart from `prefetch`.
+//! A [`RegionHost`] holds one `Replica` per region, which holds a `Leadership` while it leads. That
+//! is a `RegionServer` and a `RegionWriter`. Each other module owns one part of these, and imports none of
+//! them, apart from `prefetch`.
 
 mod account_cache;
 mod account_gate;
@@ -25,6 +26,7 @@ mod full_notices;
 mod handover;
 mod host;
 mod leadership;
+mod local_context;
 mod message_router;
 mod overload_meter;
 mod prefetch;
@@ -32,6 +34,7 @@ mod reads;
 mod record_timing;
 mod replica;
 mod replica_set;
+mod server;
 mod snapshot_jobs;
 mod state_gate;
 mod state_jobs;
@@ -39,8 +42,11 @@ mod status;
 mod takeover;
 mod tick;
 mod tick_outcomes;
+mod unlogged_receipts;
 mod view_gate;
 mod write_queue;
+mod writer;
+mod writer_context;
 mod writes;
 
 pub(crate) use self::account_cache::AccountCache;

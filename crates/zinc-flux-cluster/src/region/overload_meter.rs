@@ -16,7 +16,7 @@ const MAX_COUNTED_CALLER_COUNT: usize = 256;
 const MAX_REPORTED_CALLER_COUNT: usize = 3;
 
 #[derive(Default)]
-pub(super) struct OverloadMeter {
+pub(crate) struct OverloadMeter {
     window_start: Duration,
     cost: usize,
     delayed_cost: usize,

@@ -34,7 +34,7 @@ pub(super) fn prefetch_links<'a>(
     }
     let exchanges = receivers
         .iter()
-        .filter_map(|&(from, replica)| Some((from, &replica.leadership.as_ref()?.exchange)));
+        .filter_map(|&(from, replica)| Some((from, &replica.leadership.as_ref()?.server.exchange)));
     for (_, exchange) in exchanges.clone() {
         prefetch_struct(exchange);
     }
@@ -59,9 +59,9 @@ pub(super) fn prefetch_regions(replicas: &ReplicaSet, regions: impl Iterator<Ite
         .iter()
         .filter_map(|replica| replica.leadership.as_deref());
     for leadership in leaderships.clone() {
-        leadership.exchange.prefetch_sessions();
-        leadership.leader.as_deref().map(prefetch_struct);
-        leadership.commit_queue.prefetch_oldest_record();
+        leadership.server.exchange.prefetch_sessions();
+        leadership.writer.leader.as_deref().map(prefetch_struct);
+        leadership.server.commit_queue.prefetch_oldest_record();
     }
-    leaderships.for_each(|leadership| leadership.exchange.prefetch_buffers());
+    leaderships.for_each(|leadership| leadership.server.exchange.prefetch_buffers());
 }

@@ -14,7 +14,7 @@ use zinc_flux_replication::GroupId;
 
 use super::account_jobs::{PendingResponse, respond_with_accounts, respond_with_cut};
 use super::cell_reads::select_quantities;
-use super::commit_queue::DeferredResponse;
+use super::writer_context::DeferredResponse;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{

@@ -6,10 +6,9 @@
 use std::time::Duration;
 
 use zinc_flux_ledger::{Command, Operation};
-use zinc_flux_replication::Replication;
 
-use super::commit_queue::ProposeFunction;
-use crate::context::Context;
+use super::writer_context::{Urgency, WriterResources};
+use crate::config::CoreConfig;
 use crate::message::AnyRegionRequest;
 
 /// No further write joins an open record of this size, so that replicas apply it in one short step. It
@@ -22,7 +21,7 @@ const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
 
 /// What a leader has added to its open record.
 #[derive(Clone, Copy, Default)]
-pub(super) struct OpenWrites {
+pub(crate) struct OpenWrites {
     first_command_time: Option<Duration>,
     /// Whether it has carries, or input from a neighbor such as a parcel or its acknowledgement.
     pub has_parcels: bool,
@@ -32,7 +31,7 @@ pub(super) struct OpenWrites {
 /// What becomes of an open record.
 pub(super) enum RecordAction {
     WaitUntil(Duration),
-    Propose(ProposeFunction),
+    Append(Urgency),
 }
 
 fn has_carry(command: &Command) -> bool {
@@ -60,19 +59,19 @@ impl OpenWrites {
     /// That of a region whose tick is distant is staged, and shares the sync and the packets of the next frame.
     pub fn select_action(
         self,
-        context: &mut Context,
+        resources: WriterResources,
         record_bytes: usize,
         tick_time: Option<Duration>,
     ) -> RecordAction {
-        let (now, traffic) = (context.now.monotonic, &context.command_traffic);
+        let (now, traffic) = (resources.now, resources.command_traffic);
         let may_wait = (1..FULL_RECORD_BYTES).contains(&record_bytes);
         let is_distant = tick_time.is_some_and(|time| time > now + MAX_BATCH_DELAY);
         let deadline = if !traffic.is_busy(now) {
             // A region that has not ticked yet may be slow.
             let is_slow = is_distant || tick_time.is_none();
             let is_paced = self.has_parcels && !self.has_other_requests && may_wait && is_slow;
-            (is_paced && context.config.tuning.fold_commands)
-                .then(|| context.command_traffic.pace_parcels(now))
+            (is_paced && resources.config.tuning.fold_commands)
+                .then(|| traffic.pace_parcels(now))
                 .flatten()
         } else if is_distant && self.first_command_time.is_some() && traffic.is_frame_starting(now)
         {
@@ -81,24 +80,23 @@ impl OpenWrites {
             let midpoint_deadline = (self.first_command_time)
                 .and_then(|time| traffic.find_midpoint_deadline(now, time));
             if midpoint_deadline.is_none() && is_distant {
-                return RecordAction::Propose(Replication::stage_entry);
+                return RecordAction::Append(Urgency::Staged);
             }
             if let Some(time) = midpoint_deadline.filter(|_| may_wait) {
-                context.command_traffic.request_wake(now, time);
+                traffic.request_wake(now, time);
             }
-            let imminent_time = tick_time.filter(|&time| is_imminent(context, time));
+            let imminent_time = tick_time.filter(|&time| is_imminent(resources.config, now, time));
             midpoint_deadline.or(imminent_time.map(|time| time + MAX_TICK_LATENESS))
         };
         (deadline.filter(|&time| may_wait && time > now)).map_or(
-            RecordAction::Propose(Replication::propose),
+            RecordAction::Append(Urgency::Immediate),
             RecordAction::WaitUntil,
         )
     }
 }
 
-pub(super) fn is_imminent(context: &Context, tick_time: Duration) -> bool {
-    let now = context.now.monotonic;
-    context.config.tuning.fold_commands
+pub(super) fn is_imminent(config: &CoreConfig, now: Duration, tick_time: Duration) -> bool {
+    config.tuning.fold_commands
         && tick_time <= now + MAX_BATCH_DELAY
         && now < tick_time + MAX_TICK_LATENESS
 }

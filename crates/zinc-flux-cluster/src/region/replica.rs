@@ -19,7 +19,7 @@ use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupEvent, LogId, NodeId};
 
 use self::jobs::RunningJob;
-use super::account_cache::{TableKind, advance_table, is_large_table};
+use super::account_cache::{TableKind, advance_table};
 use super::account_jobs::respond_with_cut;
 use super::apply_jobs::ReplicaState;
 use super::backlog::{Backlog, BacklogQueue, STEP_BYTES, apply_record};
@@ -27,11 +27,12 @@ use super::cut_pacing::SnapshotPacer;
 use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
-use super::leadership::{Leadership, build_ledger_config};
+use super::leadership::Leadership;
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::state_jobs::StateJobs;
 use super::takeover::{TakeoverBudget, is_large_region};
 use super::tick_outcomes::TickOutcomes;
+use super::writer::build_ledger_config;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
@@ -141,7 +142,8 @@ impl Replica {
         context.slices.charge_cost(self.get_next_apply_cost());
         self.tick_outcomes.resolve_up_to(context, id);
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
-        let commit_queue = (self.leadership.as_ref()).map(|leadership| &leadership.commit_queue);
+        let commit_queue =
+            (self.leadership.as_ref()).map(|leadership| &leadership.server.commit_queue);
         let may_defer = match commit_queue.and_then(|queue| queue.is_deferrable(id.index)) {
             Some(true) => !(self.leadership.as_deref()).is_some_and(Leadership::has_change_readers),
             Some(false) => {
@@ -179,15 +181,15 @@ impl Replica {
     /// Releases the record at `index` if this leader has proposed it. Returns whether it has responses.
     fn release_tick(&mut self, context: &mut Context, index: u64) -> bool {
         self.leadership.as_mut().is_some_and(|leadership| {
-            (leadership.commit_queue.pop_committed(index))
-                .is_some_and(|tick| leadership.release_tick(context, &self.state, tick))
+            (leadership.server.commit_queue.pop_committed(index))
+                .is_some_and(|tick| leadership.server.release_tick(context, &self.state, tick))
         })
     }
 
     /// Returns the cost of the writes in the record that this leader expects to commit next.
     pub fn get_next_apply_cost(&self) -> usize {
         (self.leadership.as_ref()).map_or(0, |leadership| {
-            leadership.commit_queue.get_next_apply_cost()
+            leadership.server.commit_queue.get_next_apply_cost()
         })
     }
 
@@ -268,7 +270,9 @@ impl Replica {
 
     fn send_released_responses(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership {
-            leadership.send_released_responses(context, &self.state);
+            leadership
+                .server
+                .send_released_responses(context, &self.state);
         }
     }
 
@@ -320,7 +324,7 @@ impl Replica {
             && self.state.is_new_key(*key)
         {
             self.failures.clear_failures(context, region);
-            leadership.schedule.pause_deadline = None;
+            leadership.writer.schedule.pause_deadline = None;
         }
         leadership.handle_request(
             context,
@@ -334,7 +338,7 @@ impl Replica {
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {
         let deadline = (self.failures).record_failure(context, self.state.get_id(), tick, failure);
         if let Some((deadline, leadership)) = deadline.zip(self.leadership.as_mut()) {
-            leadership.schedule.pause_deadline = Some(deadline);
+            leadership.writer.schedule.pause_deadline = Some(deadline);
         }
     }
 
@@ -346,7 +350,7 @@ impl Replica {
 
     pub fn request_handover(&mut self, successor: Option<NodeId>) {
         if let Some(leadership) = &mut self.leadership {
-            leadership.handover.request(successor);
+            leadership.server.handover.request(successor);
         }
     }
 
@@ -360,13 +364,7 @@ impl Replica {
         self.elected_term = None;
         self.forget_term();
         self.release_from_host(context);
-        if let Some(mut leadership) = self.leadership.take() {
-            context.account_cache.forget_leader(self.state.get_id());
-            if let Some(leader) = (leadership.leader)
-                .take_if(|leader| is_large_table(leader.get_account_pager().get_table()))
-            {
-                context.account_jobs.drop_value(leader);
-            }
+        if let Some(leadership) = self.leadership.take() {
             leadership.redirect_requests(context);
             self.failures.send_history(context, self.state.get_id());
         }
@@ -383,13 +381,18 @@ impl Replica {
         (self.state.get_account_pager()).adopt_packed(&accounts, evicts_accounts, &mut evicted);
         self.sweep_accounts(context, evicted);
         if let Some(leadership) = &mut self.leadership {
-            (leadership.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
+            (leadership.writer.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
         }
     }
 
     fn sweep_accounts(&mut self, context: &mut Context, evicted: EvictedAccounts) {
         let key = (self.state.get_id(), TableKind::Committed);
-        self.sweep_time = advance_table(context, key, self.state.get_account_pager(), evicted);
+        self.sweep_time = advance_table(
+            context.get_writer_resources(),
+            key,
+            self.state.get_account_pager(),
+            evicted,
+        );
     }
 
     /// Does everything that is due, and returns the time at which more will be.
@@ -424,7 +427,7 @@ impl Replica {
             if let Err(retry_time) = shared.takeover_budget.charge_region(now, &self.state) {
                 return Ok(Some(retry_time));
             }
-            let leader = RegionLeader::new(&self.state, build_ledger_config(context));
+            let leader = RegionLeader::new(&self.state, build_ledger_config(&context.config));
             self.begin_leadership(context, condition, leader.into(), term);
         }
         self.update_host(context, condition);
@@ -435,7 +438,7 @@ impl Replica {
             self.failures.query_leader(context, self.state.get_id());
         }
         while let Some(leadership) = &mut self.leadership {
-            let (term, exchange) = (leadership.term, &mut leadership.exchange);
+            let (term, exchange) = (leadership.server.term, &mut leadership.server.exchange);
             (shared.frame_router).transmit_frames(context, term, exchange, &self.state);
             if self.is_blocked || !exchange.needs_current_state(&self.state) {
                 break;
@@ -461,7 +464,7 @@ impl Replica {
     /// Returns whether the commit of the next tick is expected to advance the replica before `time`.
     pub fn expects_commit_before(&self, time: Duration) -> bool {
         (self.leadership.as_ref())
-            .and_then(|leadership| leadership.schedule.next_tick_time)
+            .and_then(|leadership| leadership.writer.schedule.next_tick_time)
             .is_some_and(|tick_time| tick_time + COMMIT_DELAY_MARGIN < time)
     }
 
@@ -480,10 +483,10 @@ impl Replica {
         // The whole log is applied, so a tick that has not been seen is not in it.
         (self.tick_outcomes).resolve_all(context, CommitOutcome::Discarded);
         let mut leadership = Box::new(Leadership::new(context, &self.state, leader, term));
-        leadership.schedule.pause_deadline =
+        leadership.writer.schedule.pause_deadline =
             self.failures.inherit_failures(context, &self.state, term);
         if condition.is_shutting_down {
-            leadership.handover.request(None);
+            leadership.server.handover.request(None);
         }
         self.leadership = Some(leadership);
     }
@@ -493,20 +496,24 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        let schedule = &mut leadership.schedule;
+        let schedule = &mut leadership.writer.schedule;
         (schedule.pause_deadline).take_if(|deadline| *deadline <= context.now.monotonic);
-        let Some(leader) = &leadership.leader else {
+        let Some(leader) = &leadership.writer.leader else {
             return;
         };
         let may_tick = self.is_host_ready
             && leader.get_phase() == RegionPhase::Active
             && !condition.is_shutting_down
-            && !leadership.handover.is_active()
+            && !leadership.server.handover.is_active()
             && schedule.pause_deadline.is_none();
         if !may_tick {
             return self.release_from_host(context);
         }
-        let (term, tick, tick_rate) = (leadership.term, leader.get_tick(), leader.get_tick_rate());
+        let (term, tick, tick_rate) = (
+            leadership.server.term,
+            leader.get_tick(),
+            leader.get_tick_rate(),
+        );
         if schedule.tick_rate.is_some() {
             (self.failures).advance_probation(context, &self.state, tick);
         }
@@ -527,10 +534,10 @@ impl Replica {
 
     fn release_from_host(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership
-            && leadership.schedule.tick_rate.take().is_some()
+            && leadership.writer.schedule.tick_rate.take().is_some()
         {
-            leadership.schedule.next_tick_time = None;
-            if leadership.leader.is_some() {
+            leadership.writer.schedule.next_tick_time = None;
+            if leadership.writer.leader.is_some() {
                 self.failures.retract_attempt(context, &self.state);
             }
             context.emit_event(self.state.get_id(), HostEventKind::RegionReleased);
@@ -543,7 +550,7 @@ impl Replica {
         let has_open_tick = self
             .leadership
             .as_ref()
-            .is_some_and(|leadership| leadership.leader.is_none());
+            .is_some_and(|leadership| leadership.writer.leader.is_none());
         let is_available = self.is_host_ready && !condition.is_shutting_down;
         let is_electable = match condition.has_hung_tick {
             true => self.is_electable && has_open_tick,

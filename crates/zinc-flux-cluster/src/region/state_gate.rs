@@ -7,12 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_ledger::{
-    AccountId, AccountState, EvictedAccounts, PackedAccounts, RegionLeader, RegionState,
-};
+use zinc_flux_ledger::{AccountId, AccountState, EvictedAccounts, PackedAccounts, RegionLeader};
 
 use super::account_cache::{TableKind, advance_table};
-use crate::context::Context;
+use super::writer_context::WriterContext;
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError};
 use crate::request::ReplyTo;
 
@@ -28,7 +26,7 @@ struct ParkedRequest {
 }
 
 #[derive(Default)]
-pub(super) struct StateGate {
+pub(crate) struct StateGate {
     /// In order of arrival. They leave in that order.
     parked_requests: VecDeque<ParkedRequest>,
     parked_cost: usize,
@@ -45,26 +43,37 @@ impl StateGate {
     }
 
     /// Starts the loads that ticks have requested, and evicts the idle accounts of `leader`.
-    pub fn advance(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+    pub fn advance(&mut self, context: &mut impl WriterContext, leader: &mut RegionLeader) {
         let (region, states) = (leader.get_id(), leader.take_requested_states());
-        context.account_jobs.load_states(region, &states);
+        context
+            .get_resources()
+            .account_jobs
+            .load_states(region, &states);
         let (mut pager, mut evicted) = (leader.get_account_pager(), EvictedAccounts::default());
         if let Some((accounts, evicts_accounts)) = self.packed_accounts.take() {
             pager.adopt_packed(&accounts, evicts_accounts, &mut evicted);
         }
-        self.sweep_time = advance_table(context, (region, TableKind::Speculative), pager, evicted);
+        self.sweep_time = advance_table(
+            context.get_resources(),
+            (region, TableKind::Speculative),
+            pager,
+            evicted,
+        );
     }
 
-    /// Sends some accounts of a stopped region to its heir, if it has too many for one record.
+    /// Sends some accounts of a stopped region to its heir, if it has too many for one record. Only
+    /// a writer on the node of the region's server holds a stopped region.
     pub fn advance_evacuation(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &mut RegionLeader,
-        state: &RegionState,
     ) {
+        let Some(state) = context.get_committed_state() else {
+            return;
+        };
         if self.evacuation.0.is_empty() {
             self.evacuation = leader.list_evacuated_accounts(state);
-            (context.account_jobs).load_states(leader.get_id(), &self.evacuation.1);
+            (context.get_resources().account_jobs).load_states(leader.get_id(), &self.evacuation.1);
         }
         if self.evacuation.1.iter().all(AccountState::is_loaded) {
             leader.evacuate_accounts(&std::mem::take(&mut self.evacuation).0);
@@ -72,14 +81,11 @@ impl StateGate {
     }
 
     /// Returns the next request that can run: a parked one, or else one from `pop_request`.
-    pub fn poll_request(
+    pub fn poll_request<C: WriterContext>(
         &mut self,
-        context: &mut Context,
-        (leader, state): (&mut RegionLeader, &RegionState),
-        mut pop_request: impl FnMut(
-            &mut Context,
-            &mut RegionLeader,
-        ) -> Option<(ReplyTo, AnyRegionRequest)>,
+        context: &mut C,
+        leader: &mut RegionLeader,
+        mut pop_request: impl FnMut(&mut C, &mut RegionLeader) -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         if self.has_released_requests() {
             let parked = self.parked_requests.pop_front()?;
@@ -89,9 +95,11 @@ impl StateGate {
         loop {
             let (reply_to, request) = pop_request(context, leader)?;
             let states = match &request {
-                AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
-                    leader.list_states_for_commands(&state, commands.get_general_commands())
-                }
+                AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) => leader
+                    .list_states_for_commands(
+                        context.get_committed_state(),
+                        commands.get_general_commands(),
+                    ),
                 AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch)) => {
                     leader.list_states_for_deliveries(batch)
                 }
@@ -101,10 +109,13 @@ impl StateGate {
                 return Some((reply_to, request));
             }
             if self.parked_cost >= MAX_PARKED_COST {
-                context.respond(reply_to, Err(RequestError::Overloaded));
+                context.refuse_write(reply_to, RequestError::Overloaded);
                 continue;
             }
-            context.account_jobs.load_states(leader.get_id(), &states);
+            context
+                .get_resources()
+                .account_jobs
+                .load_states(leader.get_id(), &states);
             let state_bytes: usize = states.iter().map(AccountState::measure_bytes).sum();
             let cost = request.estimate_cost() + state_bytes;
             self.parked_cost += cost;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{LinkExchange, LinkStatus, Location, Refusal, RegionLeader, RegionState};
 
-use super::tick::TickSchedule;
-use super::writes::WriteExecutor;
+use super::delivery_sender::DeliverySender;
+use super::writer_context::WriterStatus;
 use crate::message::{DegradedLink, RegionStatus};
 
-/// The most accounts, and the most receivers, that a status names.
+/// The most receivers that a status names.
 const MAX_SAMPLE_COUNT: usize = 8;
 
 impl RegionStatus {
@@ -42,29 +42,24 @@ impl RegionStatus {
         state: &RegionState,
         leader: Option<&RegionLeader>,
         exchange: &LinkExchange,
-        schedule: &TickSchedule,
-        writes: &WriteExecutor,
+        delivery_sender: &DeliverySender,
+        writer: WriterStatus,
     ) -> Self {
         let degraded_links = exchange.list_degraded_links(state);
         Self {
             is_leader: true,
             tick: exchange.get_committed_tick(state),
-            tick_cost: schedule.tick_cost,
-            frequent_checkpoints: schedule.frequent_checkpoints.clone(),
+            tick_cost: writer.tick_cost,
+            frequent_checkpoints: writer.frequent_checkpoints,
             escrow_fraction: exchange.compute_escrow_fraction(state, leader),
-            is_paused: schedule.pause_deadline.is_some(),
+            is_paused: writer.is_paused,
             degraded_links: degraded_links.map(DegradedLink::from_status).collect(),
-            undeliverable_accounts: (writes
-                .message_router
-                .list_undeliverable_accounts()
-                .take(MAX_SAMPLE_COUNT))
-            .collect(),
-            blocked_receivers: (writes
-                .delivery_sender
+            undeliverable_accounts: writer.undeliverable_accounts,
+            blocked_receivers: (delivery_sender
                 .list_blocked_receivers()
                 .take(MAX_SAMPLE_COUNT))
             .collect(),
-            command_overload: writes.queue.overload_meter.get_overload(),
+            command_overload: writer.command_overload,
             ..Self::from_follower(state)
         }
     }

@@ -13,6 +13,7 @@ use zinc_flux_ledger::{
 
 use super::commit_latency::smooth_duration;
 use super::tick_outcomes::TickStart;
+use crate::config::CoreConfig;
 use crate::context::Context;
 use crate::message::MAX_FAST_TICK_PERIOD;
 
@@ -21,7 +22,7 @@ const COST_SMOOTHING_DIVISOR: u32 = 8;
 
 /// When the host ticks a region that this node leads.
 #[derive(Default)]
-pub(super) struct TickSchedule {
+pub(crate) struct TickSchedule {
     /// The rate at which the host was told to tick, or `None` while the region is released.
     pub tick_rate: Option<TickRate>,
     /// When the host is expected to begin the next tick.
@@ -35,10 +36,14 @@ pub(super) struct TickSchedule {
 }
 
 impl TickSchedule {
-    /// Records that a tick at `tick_rate` begins now.
-    pub fn record_start(&mut self, context: &Context, tick_rate: TickRate) -> TickStart {
-        let time = context.now.monotonic;
-        let frequency_hz = tick_rate.get_hz() * context.config.clock_rate;
+    /// Records that a tick at `tick_rate` begins at `time`.
+    pub fn record_start(
+        &mut self,
+        time: Duration,
+        config: &CoreConfig,
+        tick_rate: TickRate,
+    ) -> TickStart {
+        let frequency_hz = tick_rate.get_hz() * config.clock_rate;
         let period = Duration::try_from_secs_f64(frequency_hz.recip()).unwrap_or(Duration::MAX);
         let due_time = std::mem::replace(&mut self.next_tick_time, time.checked_add(period));
         let due_time = due_time.filter(|_| period <= MAX_FAST_TICK_PERIOD);

@@ -12,7 +12,7 @@ use crate::event::{CommitId, CommitOutcome, HostEventKind};
 
 /// When a tick began.
 #[derive(Clone, Copy, Default)]
-pub(super) struct TickStart {
+pub(crate) struct TickStart {
     pub time: Duration,
     /// How long after its due time that was, if the region is fast.
     pub lateness: Option<Duration>,

@@ -4,14 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{CommandKey, RegionId, RegionLeader};
+use zinc_flux_ledger::{CommandKey, RegionLeader};
 use zinc_flux_replication::LogId;
 
-use crate::context::Context;
-use crate::message::{
-    AnyRegionRequest, AnyRequest, ControlRequest, Destination, RegionPeerRequest, RequestId,
-};
-use crate::request::{ReplyTo, Requester};
+use super::writer_context::WriterContext;
+use crate::message::{AnyRegionRequest, AnyRequest, ControlRequest, RegionPeerRequest, RequestId};
+use crate::request::ReplyTo;
 
 /// After this time the request runs, and only the affected commands fail with `Unavailable`.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -36,28 +34,28 @@ pub(super) struct ViewGate {
 
 impl ViewGate {
     /// Passes the node's view to `leader`, and refreshes it for the failed commands of its ticks.
-    pub fn update_leader(&mut self, context: &mut Context, leader: &mut RegionLeader) {
-        leader.set_world_regions(&context.routes.regions);
-        let view = context.routes.get_view();
+    pub fn update_leader(&mut self, context: &mut impl WriterContext, leader: &mut RegionLeader) {
+        leader.set_world_regions(context.get_world_regions());
+        let view = context.get_view();
         if self.view_version.replace(view.version) != Some(view.version) {
             leader.set_removed_regions(view.removals.regions.clone());
         }
         let keys = leader.take_unconfirmed_keys();
         if !keys.is_empty() && self.pending_refreshes.len() < MAX_REFRESH_COUNT {
             let request = None;
-            self.start_refresh(context, leader.get_id(), Refresh { keys, request });
+            self.start_refresh(context, Refresh { keys, request });
         }
     }
 
     /// Returns a request whose refresh has finished, or else one from `pop_request` that needs none.
-    pub fn poll_request(
+    pub fn poll_request<C: WriterContext>(
         &mut self,
-        context: &mut Context,
+        context: &mut C,
         leader: &mut RegionLeader,
-        mut pop_request: impl FnMut(&mut Context) -> Option<QueuedRequest>,
+        mut pop_request: impl FnMut(&mut C) -> Option<QueuedRequest>,
     ) -> Option<QueuedRequest> {
         while let Some(Refresh { keys, request }) = self.finished_refreshes.pop_front() {
-            leader.confirm_view(keys, &context.routes.get_view().list_registry());
+            leader.confirm_view(keys, &context.get_view().list_registry());
             if request.is_some() {
                 return request;
             }
@@ -73,7 +71,7 @@ impl ViewGate {
                 return Some(request);
             }
             let request = Some(request);
-            self.start_refresh(context, leader.get_id(), Refresh { keys, request });
+            self.start_refresh(context, Refresh { keys, request });
         }
     }
 
@@ -81,10 +79,8 @@ impl ViewGate {
         !self.finished_refreshes.is_empty()
     }
 
-    fn start_refresh(&mut self, context: &mut Context, region: RegionId, refresh: Refresh) {
-        let id = context.send_request_as(
-            Requester::RegionLeader(region),
-            Destination::Local,
+    fn start_refresh(&mut self, context: &mut impl WriterContext, refresh: Refresh) {
+        let id = context.send_request(
             AnyRequest::Control(ControlRequest::RefreshView.into()),
             MAX_WAIT + context.get_commit_allowance(),
         );

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 
 use super::overload_meter::OverloadMeter;
+use super::writer_context::{WriterContext, WriterResources};
 use crate::admission::Ticket;
-use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
     AnyRegionRequest, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest, RequestError,
@@ -26,7 +26,7 @@ struct QueuedWrite {
     admission: Option<(Ticket, Duration)>,
 }
 
-pub(super) struct WriteQueue {
+pub(crate) struct WriteQueue {
     region: RegionId,
     /// By round and sequence number.
     writes: BTreeMap<(u64, u64), QueuedWrite>,
@@ -40,8 +40,8 @@ pub(super) struct WriteQueue {
     pub overload_meter: OverloadMeter,
 }
 
-fn get_round_cost(context: &Context) -> u64 {
-    (context.config.admission.slice_cost as u64).div_ceil(2)
+fn get_round_cost(context: &impl WriterContext) -> u64 {
+    (context.get_config().admission.slice_cost as u64).div_ceil(2)
 }
 
 fn check_count(name: &str, count: usize) -> Result<(), RequestError> {
@@ -78,20 +78,20 @@ impl WriteQueue {
     /// Fails with `NotAdmitted` or `Overloaded` if the request's caller has no credit.
     pub fn push(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) -> Result<(), RequestError> {
         if let Public(RegionRequest::ClaimAccounts(ids)) = &request {
             check_count("account", ids.len())?;
         }
-        let (now, commands) = (context.now.monotonic, request.get_commands());
+        let (now, commands) = (context.get_time(), request.get_commands());
         check_count("command", commands.len())?;
         let (mut round, mut admission) = (self.round, None);
         if !commands.is_empty() {
             let cost = request.estimate_cost();
-            context.queue_credits.commit_allowance = context.get_commit_allowance();
-            let ticket = (context.queue_credits).admit_request(
+            context.get_resources().queue_credits.commit_allowance = context.get_commit_allowance();
+            let ticket = (context.get_resources().queue_credits).admit_request(
                 now,
                 self.region,
                 commands.get_caller(),
@@ -119,7 +119,7 @@ impl WriteQueue {
     /// Removes the next write, and charges the current slice for the checks that precede its execution.
     pub fn pop(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         admits_markers: bool,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         let write = loop {
@@ -133,12 +133,13 @@ impl WriteQueue {
             self.postponed_writes.push_back(write);
         };
         if let Some((ticket, arrival_time)) = write.admission {
-            let (now, command_count) = (context.now.monotonic, write.request.get_commands().len());
+            let (now, command_count) = (context.get_time(), write.request.get_commands().len());
             let delay = now - arrival_time;
-            (context.metrics.queueing_delays).record_samples(delay, command_count as u32);
+            (context.get_resources().metrics.queueing_delays)
+                .record_samples(delay, command_count as u32);
             (self.overload_meter).record_request(now, &ticket, command_count, delay);
-            context.slices.charge_cost(ticket.cost / 4);
-            context.queue_credits.release_ticket(now, ticket, true);
+            context.get_resources().slices.charge_cost(ticket.cost / 4);
+            (context.get_resources().queue_credits).release_ticket(now, ticket, true);
         }
         Some((write.reply_to, write.request))
     }
@@ -155,11 +156,11 @@ impl WriteQueue {
     }
 
     /// Removes every write, and returns their origins.
-    pub fn take_origins(&mut self, context: &mut Context) -> Vec<ReplyTo> {
+    pub fn take_origins(&mut self, resources: WriterResources) -> Vec<ReplyTo> {
         let writes = std::mem::take(&mut self.writes).into_values();
         let origins = writes.chain(self.postponed_writes.drain(..)).map(|write| {
             if let Some((ticket, _)) = write.admission {
-                (context.queue_credits).release_ticket(context.now.monotonic, ticket, false);
+                (resources.queue_credits).release_ticket(resources.now, ticket, false);
             }
             write.reply_to
         });

@@ -5,23 +5,23 @@
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    CommandError, CommandKey, RegionId, RegionLeader, RegionPhase, RegionState, StepAction,
-    StepError, TickRate, TopologyStep,
+    CommandError, CommandKey, RegionId, RegionLeader, RegionPhase, StepAction, StepError, TickRate,
+    TopologyStep,
 };
 
 use super::account_gate::AccountGate;
 use super::cell_reads::CellReads;
-use super::commit_queue::{CommitQueue, DeferredResponse};
 use super::cut_pacing::MarkerGate;
-use super::delivery_sender::DeliverySender;
 use super::full_notices::NOTICE_DURATION;
 use super::message_router::MessageRouter;
 use super::record_timing::{FULL_RECORD_BYTES, OpenWrites, is_imminent};
 use super::state_gate::StateGate;
+use super::unlogged_receipts::UnloggedReceipts;
 use super::view_gate::ViewGate;
 use super::write_queue::WriteQueue;
-use crate::clocks::GroupClock;
-use crate::context::Context;
+use super::writer_context::{
+    DeferredResponse, DeferredResponses, UncommittedRecords, WriterContext, WriterResources,
+};
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
     AnyRegionRequest, ControlError, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
@@ -35,14 +35,14 @@ const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 
 /// Takes a leader's writes from their arrival to the open record.
-pub(super) struct WriteExecutor {
+pub(crate) struct WriteExecutor {
     pub queue: WriteQueue,
     pub marker_gate: MarkerGate,
     view_gate: ViewGate,
     pub state_gate: StateGate,
     pub account_gate: AccountGate,
     pub message_router: MessageRouter,
-    pub delivery_sender: DeliverySender,
+    pub receipts: UnloggedReceipts,
     /// The epoch below which all deliveries are complete, until the leader has seen it.
     pub settled_epoch: Option<u64>,
     /// These reads add a field checkpoint to the record.
@@ -50,11 +50,14 @@ pub(super) struct WriteExecutor {
     /// Whether a step has closed links, whose backlog must not wait for a tick.
     pub has_closed_links: bool,
     pub open_writes: OpenWrites,
-    clock: GroupClock,
+    /// The responses that wait for the open record.
+    pub open_responses: DeferredResponses,
+    /// The cost of applying the writes in the open record.
+    pub open_apply_cost: usize,
 }
 
 impl WriteExecutor {
-    pub fn new(region: RegionId, marker_gate: MarkerGate, clock: GroupClock) -> Self {
+    pub fn new(region: RegionId, marker_gate: MarkerGate) -> Self {
         Self {
             queue: WriteQueue::new(region),
             marker_gate,
@@ -62,40 +65,37 @@ impl WriteExecutor {
             state_gate: StateGate::default(),
             account_gate: AccountGate::default(),
             message_router: MessageRouter::default(),
-            delivery_sender: DeliverySender::default(),
+            receipts: UnloggedReceipts::default(),
             settled_epoch: None,
             cell_reads: CellReads::default(),
             has_closed_links: false,
             open_writes: OpenWrites::default(),
-            clock,
+            open_responses: Vec::new(),
+            open_apply_cost: 0,
         }
     }
 
     /// Adds queued writes to the open record of `leader` until it is full, or the slice ends.
     pub fn execute_writes(
         &mut self,
-        context: &mut Context,
+        context: &mut impl WriterContext,
         leader: &mut RegionLeader,
-        state: &RegionState,
-        commit_queue: &mut CommitQueue,
         next_tick_time: Option<Duration>,
     ) {
-        let (earliest_time_ms, unix_time_ms) = (self.clock)
-            .compute_median_range_ms(context.now, &context.peer_clocks, &context.replication)
-            .into_inner();
-        leader.set_time_range(context.now.monotonic, earliest_time_ms..=unix_time_ms);
+        let (earliest_time_ms, unix_time_ms) = context.compute_time_range_ms().into_inner();
+        leader.set_time_range(context.get_time(), earliest_time_ms..=unix_time_ms);
         self.view_gate.update_leader(context, leader);
         let admits_markers = self.marker_gate.is_open();
         if admits_markers && self.account_gate.has_released_requests() {
-            self.delivery_sender.log_receipts(leader);
+            self.receipts.log_receipts(leader);
         }
         let gate = &mut self.account_gate;
-        gate.advance(context, leader, state, next_tick_time, admits_markers);
+        gate.advance(context, leader, next_tick_time, admits_markers);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
-            && context.slices.may_execute(leader.get_id())
+            && context.get_resources().slices.may_execute(leader.get_id())
             && let Some((reply_to, request)) =
                 gate.poll_request(context, leader, |context, leader| {
-                    (self.state_gate).poll_request(context, (leader, state), |context, leader| {
+                    (self.state_gate).poll_request(context, leader, |context, leader| {
                         (self.view_gate).poll_request(context, leader, |context| {
                             self.queue.pop(context, admits_markers)
                         })
@@ -103,36 +103,40 @@ impl WriteExecutor {
                 })
         {
             self.open_writes
-                .record_request(context.now.monotonic, &request);
+                .record_request(context.get_time(), &request);
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
-                && next_tick_time.is_some_and(|time| is_imminent(context, time))
+                && next_tick_time
+                    .is_some_and(|time| is_imminent(context.get_config(), context.get_time(), time))
             {
                 context.record_commands(reply_to, commands.len());
             }
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
-            let is_resent = context.inbound_requests.is_resent(reply_to);
+            let is_resent = context.is_resent(reply_to);
             let (cost, record_bytes) = (request.estimate_cost(), leader.get_open_record_bytes());
             let response = execute_write(leader, request, unix_time_ms, is_resent);
             // Only the record shows the size of read values, carried accounts and deliveries.
             let cost = cost + leader.get_open_record_bytes().saturating_sub(record_bytes);
-            context.slices.charge_cost(cost - cost / 4);
-            commit_queue.add_apply_cost(cost / 2);
+            context.get_resources().slices.charge_cost(cost - cost / 4);
+            self.open_apply_cost += cost / 2;
             gate.finish_request(leader);
             let response = response.unwrap_or_else(DeferredResponse::Failed);
-            commit_queue.defer_response(reply_to, response);
+            self.open_responses.push((reply_to, response));
         }
-        if !context.slices.may_execute(leader.get_id())
+        if !context.get_resources().slices.may_execute(leader.get_id())
             && (!self.queue.is_empty()
                 || gate.has_released_requests()
                 || self.state_gate.has_released_requests()
                 || self.view_gate.has_finished_refreshes())
         {
-            context.slices.postpone_execution(leader.get_id());
+            context
+                .get_resources()
+                .slices
+                .postpone_execution(leader.get_id());
         }
         self.state_gate.advance(context, leader);
         if leader.get_phase() == RegionPhase::Stopped {
-            self.state_gate.advance_evacuation(context, leader, state);
+            self.state_gate.advance_evacuation(context, leader);
         }
         if leader.get_phase() == RegionPhase::Active {
             self.message_router.advance(context, leader);
@@ -141,26 +145,28 @@ impl WriteExecutor {
             if let Some(epoch) = self.settled_epoch.take() {
                 leader.settle_epoch(epoch);
             }
-            (self.delivery_sender).log_due_receipts(context.now.monotonic, leader);
+            (self.receipts).log_due_receipts(context.get_time(), leader);
         }
-        for (reply_to, range) in (self.cell_reads).checkpoint_reads(leader, context.now.monotonic) {
+        for (reply_to, range) in (self.cell_reads).checkpoint_reads(leader, context.get_time()) {
             let cells = DeferredResponse::Ready(RegionResponse::Cells(range));
-            commit_queue.defer_response(reply_to, cells);
+            self.open_responses.push((reply_to, cells));
         }
     }
 
-    pub fn handle_response(&mut self, now: Duration, id: RequestId, result: RequestResult) {
+    pub fn handle_response(&mut self, id: RequestId, result: RequestResult) {
         if self.message_router.is_awaiting(id) {
             self.message_router.handle_response(id, result);
-        } else if !self.delivery_sender.handle_response(now, id, &result)
-            && !self.view_gate.handle_response(id, result.is_ok())
-        {
+        } else if !self.view_gate.handle_response(id, result.is_ok()) {
             (self.account_gate).handle_response(id, result, &mut self.marker_gate);
         }
     }
 
-    pub fn into_origins(mut self, context: &mut Context) -> impl Iterator<Item = ReplyTo> + use<> {
-        (self.queue.take_origins(context).into_iter())
+    pub fn into_origins(
+        mut self,
+        resources: WriterResources,
+    ) -> impl Iterator<Item = ReplyTo> + use<> {
+        (self.open_responses.into_iter().map(|entry| entry.0))
+            .chain(self.queue.take_origins(resources))
             .chain(self.view_gate.into_origins())
             .chain(self.state_gate.take_origins())
             .chain(self.account_gate.into_origins())
@@ -168,15 +174,15 @@ impl WriteExecutor {
     }
 }
 
-/// Returns whether an open record of `record_bytes` waits until more of `commit_queue` has committed.
-pub(super) fn is_pipeline_full(commit_queue: &CommitQueue, record_bytes: usize) -> bool {
+/// Returns whether an open record of `record_bytes` waits until more of `uncommitted` has committed.
+pub(super) fn is_pipeline_full(uncommitted: UncommittedRecords, record_bytes: usize) -> bool {
     let factor = if record_bytes < FULL_RECORD_BYTES {
         1
     } else {
         3
     };
-    commit_queue.count_records() >= factor * MAX_PIPELINED_RECORD_COUNT
-        || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES
+    uncommitted.record_count >= factor * MAX_PIPELINED_RECORD_COUNT
+        || uncommitted.byte_count >= MAX_PIPELINED_BYTES
 }
 
 fn execute_write(

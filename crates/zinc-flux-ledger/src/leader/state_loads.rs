@@ -51,10 +51,10 @@ fn find_unloaded_state(table: &AccountTable, account: AccountId) -> Option<&Acco
 
 impl RegionLeader {
     /// Returns the states on disk that `commands` need. For a carry, that includes the account's copy in
-    /// the `committed` state, from which its parcel is built.
+    /// the `committed` state, from which its parcel is built, if this process holds that state.
     pub fn list_states_for_commands(
         &self,
-        committed: &impl std::ops::Deref<Target = RegionState>,
+        committed: Option<&RegionState>,
         commands: &[Command],
     ) -> Vec<AccountState> {
         let (table, mut states) = (self.logged.get_accounts(), Vec::new());
@@ -64,8 +64,8 @@ impl RegionLeader {
         for operation in commands.iter().flat_map(|command| &command.operations) {
             let accounts = operation.list_state_accounts().into_iter().flatten();
             states.extend(accounts.filter_map(|id| find_unloaded_state(table, id).cloned()));
-            if let Operation::Carry { account, .. } = *operation {
-                states.extend(find_unloaded_state(committed.get_accounts(), account).cloned());
+            if let (Operation::Carry { account, .. }, Some(committed)) = (operation, committed) {
+                states.extend(find_unloaded_state(committed.get_accounts(), *account).cloned());
             }
         }
         states

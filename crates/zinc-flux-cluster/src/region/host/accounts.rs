@@ -91,7 +91,7 @@ impl RegionHost {
     ) {
         let group = get_group_id(region);
         if let Some(leadership) = self.mark_leader_dirty(region) {
-            for reply_to in leadership.writes.state_gate.take_origins() {
+            for reply_to in leadership.writer.writes.state_gate.take_origins() {
                 context.redirect_origin(reply_to, group);
             }
         }

@@ -14,8 +14,8 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::get_group_id;
 use crate::region::apply_jobs::Loan;
-use crate::region::leadership::build_ledger_config;
 use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
+use crate::region::writer::build_ledger_config;
 
 /// A backlog needs a job from one byte per this many of `min_state_job_value_count` values.
 const VALUES_PER_BACKLOG_BYTE: usize = 2;
@@ -76,7 +76,7 @@ impl Replica {
         if self.job.is_none() && is_job_worthwhile(&context.config, &self.state) {
             self.start_job(
                 shared,
-                StateTask::CreateLeader(build_ledger_config(context)),
+                StateTask::CreateLeader(build_ledger_config(&context.config)),
             );
         }
         self.job.is_some()

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::message::{
@@ -24,7 +25,7 @@ const MAX_CACHED_RESPONSE_BYTES: usize = 1024;
 const MAX_PARTIAL_BATCH_COUNT: usize = 1024;
 
 /// Where the response to a request goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ReplyTo {
     /// The node that originated the request.
     pub(crate) node: NodeId,
