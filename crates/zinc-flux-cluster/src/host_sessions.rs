@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{LogId, NodeId, Outbox};
 
-use crate::message::host::{Hello, RegionOffer, StorageMessage, push_session_message};
+use crate::message::host::{Hello, OfferRank, RegionOffer, StorageMessage, push_session_message};
 use crate::message::{HostDescriptor, HostId};
 
 /// A host is pinged once it has been silent for this long while it owes a tick or an answer.
@@ -52,6 +52,7 @@ pub(crate) struct HostSession {
     pub max_format_version: u8,
     /// The version of the view that the host has been sent.
     pub view_version: LogId,
+    pub is_draining: bool,
     /// When the latest packet, or part of one, arrived.
     receive_time: Duration,
     ping: Option<Ping>,
@@ -72,6 +73,7 @@ impl HostSession {
             token_hash,
             max_format_version: hello.max_format_version,
             view_version: hello.view_version,
+            is_draining: false,
             receive_time: now,
             ping: None,
             offered_regions: BTreeSet::new(),
@@ -85,6 +87,8 @@ impl HostSession {
 
 #[derive(Default)]
 pub(crate) struct HostSessions {
+    /// Increases whenever a host is accepted, begins to drain or leaves.
+    pub revision: u64,
     last_id: u32,
     /// The sessions before their `Welcome`, with the time of their opening.
     unauthenticated: BTreeMap<SessionId, Duration>,
@@ -122,6 +126,13 @@ impl HostSessions {
         self.unauthenticated.remove(&id);
         self.host_sessions.insert(session.descriptor.id, id);
         self.sessions.insert(id, session);
+        self.revision += 1;
+    }
+
+    pub fn mark_draining(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            self.revision += u64::from(!std::mem::replace(&mut session.is_draining, true));
+        }
     }
 
     /// Tells the host why the session `id` ends, and makes the driver close it.
@@ -143,6 +154,7 @@ impl HostSessions {
         self.unauthenticated.remove(&id);
         if let Some(session) = self.sessions.remove(&id) {
             self.host_sessions.remove(&session.descriptor.id);
+            self.revision += 1;
             for region in session.offered_regions {
                 self.offers.remove(&(region, id));
                 self.changed_regions.insert(region);
@@ -251,6 +263,11 @@ impl HostSessions {
     pub fn iter_offers(&self, region: RegionId) -> impl Iterator<Item = (SessionId, RegionOffer)> {
         let keys = (region, SessionId(0))..=(region, SessionId(u32::MAX));
         (self.offers.range(keys)).map(|(&(_, id), &offer)| (id, offer))
+    }
+
+    pub fn iter_all_offers(&self) -> impl Iterator<Item = (RegionId, HostId, OfferRank)> {
+        (self.offers.iter())
+            .map(|(&(region, id), offer)| (region, self.sessions[&id].descriptor.id, offer.rank))
     }
 
     pub fn take_changed_regions(&mut self) -> BTreeSet<RegionId> {

@@ -11,6 +11,7 @@ use zinc_flux_replication::NodeId;
 
 use super::directory::needs_job;
 use super::disk_check::SYNC_TIMEOUT;
+use super::host_overview::add_hosts;
 use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::overview::build_status;
@@ -20,9 +21,10 @@ use super::restart_check::{check_restart, list_live_partners};
 use super::restart_reservation::{PendingCheck, RestartIntent};
 use super::view_cache::get_seed_nodes;
 use super::{Control, ControlJob};
+use crate::config::NodeRole;
 use crate::context::Context;
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
-use crate::message::{ClusterStatus, ClusterView, ControlResponse, ReplicaNodes};
+use crate::message::{ClusterStatus, ClusterView, ControlResponse, HostDescriptor, ReplicaNodes};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,6 +38,8 @@ pub(crate) struct StatusInput {
     broadcast: BroadcastResult,
     view: Arc<ClusterView>,
     node: NodeId,
+    /// On a storage node, its remote hosts, each with whether it drains.
+    hosts: Option<Vec<(HostDescriptor, bool)>>,
 }
 
 impl StatusInput {
@@ -52,6 +56,12 @@ impl StatusInput {
         );
         status.is_partial |= cause.is_some();
         status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
+        if let Some(hosts) = &self.hosts {
+            add_hosts(
+                &mut status,
+                hosts.iter().map(|(host, is_draining)| (host, *is_draining)),
+            );
+        }
         Arc::new(status)
     }
 }
@@ -103,6 +113,11 @@ impl Control {
             broadcast,
             view: self.agent.get_view().clone(),
             node: context.config.node_id,
+            hosts: (context.config.role == NodeRole::Storage).then(|| {
+                let sessions = context.host_sessions.iter_sessions();
+                (sessions.map(|(_, session)| (session.descriptor.clone(), session.is_draining)))
+                    .collect()
+            }),
         };
         if needs_job(context, &input.view) {
             self.status_job = Some(ControlJob::BuildStatus(Some(input.into()), None));

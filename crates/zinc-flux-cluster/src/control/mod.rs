@@ -10,6 +10,7 @@ mod directory;
 mod disk_check;
 mod executor;
 mod handover_queue;
+mod host_overview;
 mod inspection;
 mod jobs;
 mod observations;
@@ -47,9 +48,9 @@ use crate::message::{
 pub use crate::message::{
     AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView, ConfigStatus,
     ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState,
-    MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion, NodeDescriptor,
-    NodeOverview, NodeVersion, RecoveryReport, RegionOverview, RegionPlacement, Remedy,
-    ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange,
+    HostOverview, MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion,
+    NodeDescriptor, NodeOverview, NodeVersion, RecoveryReport, RegionOverview, RegionPlacement,
+    Remedy, ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange,
     UpgradeStatus, WorldPlan, WorldSummary,
 };
 use crate::registry::ShardHost;

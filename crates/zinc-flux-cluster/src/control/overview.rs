@@ -64,6 +64,7 @@ pub(super) fn build_status(
             .collect(),
         last_audit: None,
         topology_changes: Vec::new(),
+        hosts: None,
         observer,
         is_partial: builder.is_partial(),
     }
@@ -121,6 +122,7 @@ impl StatusBuilder<'_> {
             id,
             neighbors: placement.neighbors.clone(),
             closed_neighbors: Vec::new(),
+            standby_host: None,
             achieved_tick_hz,
             is_overloaded: is_behind && group.state == GroupState::Serving,
             tick_load: self.observations.get_tick_load(group_id),

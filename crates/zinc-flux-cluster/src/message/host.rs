@@ -82,6 +82,8 @@ pub(crate) enum HostMessage {
     },
     /// The answer to `Ping`. It must not wait for a tick.
     Pong,
+    /// The host is shutting down. It sends this on every session, also on a new one.
+    Draining,
 }
 
 /// The identity and the credentials of a host.
@@ -176,6 +178,7 @@ pub(crate) struct WriteId(pub u64);
 
 /// What the origin of a write is sent once its record has committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every outcome is `Ready`")]
 pub(crate) enum WriteOutcome {
     Ready(RegionResponse),
     Failed(RequestError),
@@ -219,6 +222,17 @@ pub(crate) enum StorageMessage {
     },
     Response(RequestId, RequestResult),
     Ping,
+    Assign(HostAssignment),
+}
+
+/// All regions of one host, from the directory's leader. It replaces any earlier one, unless that is from
+/// a higher term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HostAssignment {
+    /// The directory's Raft term.
+    pub term: u64,
+    /// In ascending order. Each rank is `Primary` or `Standby`.
+    pub regions: Vec<(RegionId, OfferRank)>,
 }
 
 /// The state of a region for a host that may take its lease.

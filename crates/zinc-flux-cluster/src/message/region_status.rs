@@ -8,6 +8,8 @@ use zinc_flux_ledger::{
     AccountId, FrequentCheckpoint, QuantityId, Refusal, RegionId, RegionPhase, TickRate,
 };
 
+use super::HostId;
+
 /// A region is fast if its tick period is at most this.
 pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -56,6 +58,10 @@ pub struct RegionStatus {
     pub blocked_receivers: Vec<RegionId>,
     /// Present while commands arrive faster than the leader executes them.
     pub command_overload: Option<Box<CommandOverload>>,
+    /// The remote host that holds the region's lease.
+    pub host: Option<HostId>,
+    /// The remote hosts that have recently crashed in a row while they ran the region.
+    pub host_crash_count: u32,
 }
 
 /// The commands that have waited at a region's leader during the last second.

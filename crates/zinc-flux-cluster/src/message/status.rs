@@ -9,6 +9,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_replication::NodeId;
 
+use super::host::{HostDescriptor, HostId};
 use super::region_status::RegionStatus;
 use super::registry::ShardStatus;
 use super::topology::ChangeProgress;
@@ -36,6 +37,23 @@ pub struct ClusterStatus {
     pub is_partial: bool,
     /// The changes to the topology that are not complete. Only the directory knows them.
     pub topology_changes: Vec<ChangeProgress>,
+    /// The remote hosts that are connected to the observer, by name. `None` unless the nodes are storage nodes.
+    pub hosts: Option<Vec<HostOverview>>,
+}
+
+/// The state of one remote host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostOverview {
+    /// What the host declares about itself.
+    pub descriptor: HostDescriptor,
+    /// Whether the host is shutting down.
+    pub is_draining: bool,
+    /// The number of regions that the host runs.
+    pub region_count: u32,
+    /// The cores that the host's ticks need at their nominal rates.
+    pub tick_load: f64,
+    /// Whether a region that the host runs is overloaded.
+    pub is_overloaded: bool,
 }
 
 /// The state of one node.
@@ -187,6 +205,8 @@ pub struct RegionOverview {
     pub status: Option<RegionStatus>,
     /// The neighbors behind closed borders. Only the directory knows them.
     pub closed_neighbors: Vec<RegionId>,
+    /// The remote host that is meant to take the region over. Only the directory knows it.
+    pub standby_host: Option<HostId>,
 }
 
 /// One audit.

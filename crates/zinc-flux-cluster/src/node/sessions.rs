@@ -98,6 +98,7 @@ impl NodeCore {
                 ..
             } => (self.host_gateway).send_writer_request(context, (session, id), request, timeout),
             HostMessage::Pong => {}
+            HostMessage::Draining => context.host_sessions.mark_draining(session),
             _ => {}
         }
     }

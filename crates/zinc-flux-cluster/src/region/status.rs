@@ -35,6 +35,8 @@ impl RegionStatus {
             undeliverable_accounts: Vec::new(),
             blocked_receivers: Vec::new(),
             command_overload: None,
+            host: state.get_lease().map(|lease| crate::HostId(lease.holder.0)),
+            host_crash_count: 0,
         }
     }
 

@@ -74,6 +74,11 @@ impl DirectoryLeader {
         if std::mem::take(&mut self.is_round_due) {
             results.commands = self.run_round(&state.view);
         }
+        if let Some(assigner) = &mut self.host_assigner
+            && assigner.is_due(self.observations.now)
+        {
+            assigner.run_round(&state.view, &self.observations);
+        }
         if !self.status_callers.is_empty() {
             let (status, mut data) = (Arc::new(self.build_status(state, node)), None);
             for caller in self.status_callers.drain(..) {
@@ -96,6 +101,9 @@ impl DirectoryLeader {
         }
         if !may_propose {
             return;
+        }
+        if let Some(assigner) = &mut self.host_assigner {
+            assigner.registry.send_assignments(context);
         }
         for command in &results.commands {
             propose_command(context, command);

@@ -9,6 +9,7 @@ use zinc_flux_ledger::CutMarker;
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
+use super::host_assigner::HostAssigner;
 use super::quantities::QuantityCoordinator;
 use super::round_pacer::RoundPacer;
 use super::scheduler::Scheduler;
@@ -17,6 +18,7 @@ use super::shard_attempts::{plan_attempt, plan_confirmation};
 use super::shards::{place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordinator};
+use crate::config::NodeRole;
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
@@ -46,6 +48,8 @@ pub(super) struct DirectoryLeader {
     pub observations: Observations,
     pub audits: AuditCoordinator,
     pub scheduler: Scheduler,
+    /// Present on a storage node.
+    pub host_assigner: Option<HostAssigner>,
     pub topology: TopologyCoordinator,
     pub quantities: QuantityCoordinator,
     pub removal_checks: RemovalChecks<ChangeRequest>,
@@ -76,10 +80,15 @@ impl DirectoryLeader {
         let needs_salvage = state.changes.has_unfinished_recovery(term);
         propose_command(context, &DirectoryCommand::BeginTerm);
         let now = context.now.monotonic;
+        let is_storage = context.config.role == NodeRole::Storage;
+        // The limits of packing are those of a game server, so they apply to the hosts instead.
+        let max_fast_region_count =
+            context.config.tuning.max_fast_region_count * u32::from(!is_storage);
         Self {
+            host_assigner: is_storage.then(|| HostAssigner::new(context, term)),
             observations: Observations::default(),
             audits: AuditCoordinator::new(context, !needs_salvage),
-            scheduler: Scheduler::new(now, context.config.tuning.max_fast_region_count),
+            scheduler: Scheduler::new(now, max_fast_region_count),
             quantities: QuantityCoordinator::default(),
             removal_checks: RemovalChecks::default(),
             recovery_count: count_lossy_recoveries(term),
@@ -121,7 +130,11 @@ impl DirectoryLeader {
 
     /// Returns whether a task that visits every region is due.
     pub fn has_due_task(&self) -> bool {
-        self.is_round_due || !self.status_callers.is_empty() || self.audits.has_all_reports()
+        self.is_round_due
+            || !self.status_callers.is_empty()
+            || self.audits.has_all_reports()
+            || (self.host_assigner.as_ref())
+                .is_some_and(|assigner| assigner.is_due(self.observations.now))
     }
 
     pub fn get_next_timeout(&self) -> Duration {
@@ -130,6 +143,11 @@ impl DirectoryLeader {
             .into_iter()
             .chain(self.audits.get_next_timeout())
             .chain(self.topology.get_next_timeout())
+            .chain(
+                self.host_assigner
+                    .as_ref()
+                    .and_then(HostAssigner::get_next_timeout),
+            )
             .fold(self.next_round_time, Duration::min)
     }
 
@@ -153,6 +171,12 @@ impl DirectoryLeader {
                 (self.scheduler.healer).begin_round(view, &self.observations);
             }
             self.announce_leadership(view);
+        }
+        if let Some(assigner) = &mut self.host_assigner {
+            assigner.observe_sessions(context);
+            if self.is_round_due {
+                assigner.request_balancing();
+            }
         }
         if !self.push_queue.is_empty() && now >= self.next_push_time {
             self.next_push_time = now + PUSH_INTERVAL;
@@ -338,6 +362,9 @@ impl DirectoryLeader {
             .then(|| context.peer_clocks.find_recent_range_ms(context.now));
         let needs_departures = report.needs_departures;
         let ends_pass = report.position.ends_pass;
+        if let Some(assigner) = &mut self.host_assigner {
+            assigner.observe_report(&report);
+        }
         let is_accepted = self.observations.record_report(node, report);
         if !(is_accepted && ends_pass) {
             let directives = (clock_range_ms.map(Directive::RecordClockRange).into_iter())

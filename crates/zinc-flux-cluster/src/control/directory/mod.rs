@@ -10,6 +10,8 @@ mod balancing;
 mod directives;
 mod healing;
 mod holders;
+mod host_assigner;
+mod host_registry;
 mod incoming_nodes;
 mod jobs;
 mod leader;

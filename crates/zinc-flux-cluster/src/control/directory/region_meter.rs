@@ -9,6 +9,8 @@ use crate::message::RegionStatus;
 const SMOOTHING_FACTOR: f64 = 0.2;
 /// The time that one command takes on its leader, from its arrival to its reply.
 const COMMAND_COST: Duration = Duration::from_micros(5);
+/// The time that a storage leader takes for one tick of a remote host, whatever its physics costs.
+const STORAGE_TICK_COST: Duration = Duration::from_micros(150);
 const BYTES_PER_ACCOUNT: u64 = 512;
 
 /// The measurements of one region. They outlast its leaders.
@@ -29,13 +31,20 @@ impl RegionMeter {
         !self.tick_cost.is_zero()
     }
 
-    /// Takes the latest `status`, once per round.
+    /// Takes the latest `status`, once per round, to measure the load on the region's Raft leader.
     pub fn record_status(&mut self, now: Duration, status: &RegionStatus) {
+        let tick_cost = status.host.map_or(status.tick_cost, |_| STORAGE_TICK_COST);
+        self.record_load(now, status, tick_cost);
+    }
+
+    /// Like `record_status`, for the load on the region's remote host.
+    pub fn record_host_status(&mut self, now: Duration, status: &RegionStatus) {
+        self.record_load(now, status, status.tick_cost);
+    }
+
+    fn record_load(&mut self, now: Duration, status: &RegionStatus, tick_cost: Duration) {
         let smooth = |value: f64, sample: f64| value + (sample - value) * SMOOTHING_FACTOR;
-        let (period, cost_s) = (
-            status.tick_rate.get_period(),
-            status.tick_cost.as_secs_f64(),
-        );
+        let (period, cost_s) = (status.tick_rate.get_period(), tick_cost.as_secs_f64());
         // A new leader reports no cost before its first tick.
         if cost_s > 0.0 {
             let previous_cost_s = if self.is_measured() {

@@ -16,11 +16,13 @@ use super::topology::{
     CheckResult, TopologyCommand, is_usable, skip_discarded_versions, validate_contents,
 };
 use crate::clocks::GroupClock;
+use crate::config::NodeRole;
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
 use crate::control::overview::build_status;
 use crate::control::placement::{
     REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets, place_new_world,
+    place_on_storage_nodes,
 };
 use crate::control::protocol::{Outcome, format_nodes};
 use crate::message::AnyControlRequest::{self, Peer, Public};
@@ -349,6 +351,9 @@ impl DirectoryLeader {
             topology_changes: self.topology.list_pending_changes(&state.changes),
             ..build_status(observations, view, &state.former_nodes, observer)
         };
+        if let Some(assigner) = &self.host_assigner {
+            assigner.complete_status(&mut status);
+        }
         if self.needs_salvage {
             status.directory.remedy = Some(Remedy::Salvage);
             status.directory.blocked_cause = Some(UNFINISHED_RECOVERY_CAUSE.to_owned());
@@ -660,13 +665,13 @@ impl DirectoryLeader {
             .unwrap_or_else(|| WorldTopology::from_definition(&plan.definition).into());
         if placements.len() != world_topology.regions.len() {
             let max_fast_count = context.config.tuning.max_fast_region_count;
-            placements = place_new_world(
-                view,
-                &sets,
-                &plan.definition,
-                &world_topology,
-                max_fast_count,
-            );
+            let (definition, topology) = (&plan.definition, &world_topology);
+            placements = match context.config.role {
+                NodeRole::Embedded => {
+                    place_new_world(view, &sets, definition, topology, max_fast_count)
+                }
+                NodeRole::Storage => place_on_storage_nodes(&sets, definition, topology),
+            };
         }
         Ok(DirectoryCommand::CreateWorld {
             plan: plan.clone(),

@@ -7,6 +7,7 @@
 mod balance;
 mod demand;
 mod evacuation;
+mod hosts;
 mod initial;
 mod isolation;
 mod leaders;
@@ -21,8 +22,9 @@ mod topology;
 
 pub(super) use balance::HIGH_LOAD;
 pub(super) use demand::Demand;
+pub(super) use hosts::{HostInput, HostPlanner, RegionInput};
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
-pub(super) use new_world::place_new_world;
+pub(super) use new_world::{place_new_world, place_on_storage_nodes};
 pub(super) use planner::{Availability, Planner, RegionLoad};
 pub(super) use repair::{Repair, RepairLimits};
 pub(super) use topology::Topology;

@@ -7,12 +7,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
+use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::{WorldDefinition, WorldTopology};
 use zinc_flux_replication::NodeId;
 
 use super::packing::RegionsBySet;
 use super::tiling::Tiling;
-use super::{Availability, Demand, Planner, RegionLoad};
+use super::{Availability, Demand, HostInput, HostPlanner, Planner, RegionInput, RegionLoad};
 use crate::message::{ClusterView, RegionPlacement, ReplicaNodes};
 
 /// The tick period that is assumed for a restored region which its world's definition lacks.
@@ -35,8 +36,7 @@ pub(in crate::control) fn place_new_world(
             ..RegionPlacement::default()
         };
         view.regions.insert(id, placement);
-        let period = (definition.regions.get(id.0 as usize))
-            .map_or(DEFAULT_TICK_PERIOD, |region| region.tick_rate.get_period());
+        let period = get_tick_period(definition, id);
         let value_count = u64::from(shape.cell_count) * definition.quantities.len() as u64;
         region_loads.push(RegionLoad {
             demand: Demand::estimate_for_region(period, value_count),
@@ -56,6 +56,38 @@ pub(in crate::control) fn place_new_world(
     planner.tile_world(capacity, &planner.order_sets(sets));
     planner.spread_remaining_regions(capacity, sets);
     planner.changes.into_values().collect()
+}
+
+/// Like [`place_new_world`], for storage nodes. Each leads compact tiles with an equal share of the fast
+/// regions, which cause most of its work, and of the slow ones.
+pub(in crate::control) fn place_on_storage_nodes(
+    sets: &BTreeMap<NodeId, ReplicaNodes>,
+    definition: &WorldDefinition,
+    topology: &WorldTopology,
+) -> Vec<ReplicaNodes> {
+    let indexes = BTreeMap::from_iter(topology.regions.keys().zip(0..));
+    let regions = topology.regions.iter().map(|(&id, shape)| RegionInput {
+        demand: Demand::for_region(get_tick_period(definition, id), Duration::ZERO, 0.0, 0),
+        neighbors: (shape.borders.keys())
+            .filter_map(|peer| indexes.get(peer).copied())
+            .collect(),
+        ..RegionInput::default()
+    });
+    let node = HostInput {
+        core_count: 1.0,
+        is_eligible: true,
+        ..HostInput::default()
+    };
+    let mut planner = HostPlanner::new(vec![node; sets.len()], regions.collect(), 0);
+    planner.place_primaries();
+    let sets = Vec::from_iter(sets.values());
+    let leaders = planner.regions.iter().map(|region| region.primary);
+    (leaders.map(|index| sets[index.expect("a cluster has a node")].clone())).collect()
+}
+
+fn get_tick_period(definition: &WorldDefinition, region: RegionId) -> Duration {
+    (definition.regions.get(region.0 as usize))
+        .map_or(DEFAULT_TICK_PERIOD, |region| region.tick_rate.get_period())
 }
 
 impl Planner<'_> {
