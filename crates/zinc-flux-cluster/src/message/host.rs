@@ -11,28 +11,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, BorderState, NoticeKind, RegionId, WorldId};
+pub use zinc_flux_ledger::HostId;
+use zinc_flux_ledger::{
+    AccountId, BorderState, DeliveryReceipt, FrequentCheckpoint, InputTags, LinkInput, NoticeKind,
+    RegionId, StreamId, TickReport, WorldId,
+};
 use zinc_flux_replication::{LogId, NodeId, Outbox, split_packet};
 
 use super::view_pages::ViewUpdate;
 use super::{
-    AnyRegionRequest, AnyRequest, Destination, RegionResponse, Request, RequestError, RequestId,
-    RequestResult,
+    AnyRegionRequest, AnyRequest, CommandOverload, Destination, RegionResponse, Request,
+    RequestError, RequestId, RequestResult,
 };
 use crate::error::PacketError;
 
 /// The only channel in the packets of a session.
 const SESSION_CHANNEL: u8 = 0x40;
-
-/// One process of a remote host. It is random, so a restart is a new host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct HostId(pub u64);
-
-impl fmt::Display for HostId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
 
 /// What a remote host declares about itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,13 +127,19 @@ pub(crate) enum HolderMessage {
     /// responses, and then `Release` if the host has sent one. A host without that lease sends `Release` instead.
     Resumed {
         term: u64,
+        /// That of the latest `CommitReport`, or 0.
+        event_sequence: u64,
     },
     Append(Box<Append>),
     /// Responses that no new record backs. They leave once every earlier record has committed.
     Respond(Vec<(WriteId, WriteOutcome)>),
+    /// Fails a write that no record depends on.
+    Refuse(WriteId, RequestError),
+    /// Sent when it changes, and after `Resumed`.
+    Status(Box<WriterStatus>),
     /// An `Input` did not continue what the host holds, so the next one must be complete.
     RefreshInput,
-    /// The physics has panicked or hung. The leader counts the failure, and revokes the lease.
+    /// The physics has panicked or hung. The leader counts the failure, and ends the lease after a hang.
     TickFailed {
         tick: u64,
         is_hang: bool,
@@ -156,16 +156,16 @@ pub(crate) struct Append {
     pub record: Bytes,
     /// The CRC-32 of `record`, computed at its seal.
     pub checksum: u32,
-    /// The input tags, halos and link conditions, in the ledger's encoding.
-    pub attachment: Bytes,
+    pub tags: InputTags,
     pub responses: Vec<(WriteId, WriteOutcome)>,
     /// Present if the record holds a tick.
-    pub tick: Option<TickTiming>,
+    pub tick: Option<AppendedTick>,
 }
 
-/// What a storage leader needs to know about a host's ticks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct TickTiming {
+/// What a storage leader needs to know about a host's tick.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AppendedTick {
+    pub report: TickReport,
     /// The time from this message until the next tick is due.
     pub next_tick_delay: Duration,
     /// The smoothed duration of a tick.
@@ -266,17 +266,13 @@ pub(crate) enum LeaderMessage {
         settings: LeaderSettings,
         next_sequence: u64,
     },
-    /// The input of the region's links, in the ledger's encoding.
-    Input(Bytes),
-    /// Tagged receipts of the region's deliveries, in the ledger's encoding.
-    Receipts(Bytes),
+    Input(LinkInput),
+    Notice(WriterNotice),
     Write {
         id: WriteId,
         request: AnyRegionRequest,
         /// Whether an earlier copy may have been executed.
         is_resent: bool,
-        /// The input tags of a batch of deliveries, in the ledger's encoding.
-        tags: Bytes,
     },
     Committed(CommitReport),
     /// The group's time range has departed from what the host extrapolates.
@@ -298,6 +294,8 @@ pub(crate) struct LeaderSettings {
     pub format_version: u8,
     /// The middle values of the clocks of the region's replicas, in milliseconds since the Unix epoch.
     pub time_range_ms: RangeInclusive<u64>,
+    /// The time by which slow commits lengthen a timeout.
+    pub commit_allowance: Duration,
 }
 
 /// The holder's records that have committed since the previous report.
@@ -311,6 +309,8 @@ pub(crate) struct CommitReport {
     pub tick: u64,
     pub audit_epoch: u64,
     pub pointer_version: u64,
+    /// The record up to which `events` and the earlier reports have every event.
+    pub event_sequence: u64,
     pub events: Vec<RecordEvent>,
 }
 
@@ -322,8 +322,29 @@ pub(crate) enum RecordEvent {
     AccountNotified(AccountId, NoticeKind, u64),
     BorderChanged(RegionId, BorderState),
     RegionInherited(RegionId),
-    /// The storage leader holds a neighbor's transfers up to this sequence. It needs `link_events`.
-    InboundSequenceHeld(RegionId, u64),
+}
+
+/// What a region's server tells its writer, apart from writes and link input.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum WriterNotice {
+    /// All deliveries below this epoch are complete.
+    SettledEpoch(u64),
+    /// The receiver of `stream` has committed a further `byte_count` bytes of deliveries.
+    Receipt {
+        stream: StreamId,
+        receipt: DeliveryReceipt,
+        byte_count: usize,
+    },
+}
+
+/// The part of a region's status that only its writer knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WriterStatus {
+    pub tick_cost: Duration,
+    pub frequent_checkpoints: Vec<FrequentCheckpoint>,
+    pub is_paused: bool,
+    pub undeliverable_accounts: Vec<AccountId>,
+    pub command_overload: Option<Box<CommandOverload>>,
 }
 
 /// Queues `message` in the packet for `destination`, which identifies a session in `outbox`.

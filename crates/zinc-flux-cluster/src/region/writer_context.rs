@@ -7,19 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_ledger::{
-    AccountId, DeferrableRecord, DeliveryReceipt, FrequentCheckpoint, LinkExchange, RegionLeader,
-    RegionState, SealedTick, StreamId,
-};
+use zinc_flux_ledger::{DeferrableRecord, LinkExchange, RegionLeader, RegionState, SealedTick};
 
 use super::account_cache::AccountCache;
 use super::account_jobs::AccountJobs;
 use crate::admission::{CreditTable, SliceScheduler};
 use crate::command_traffic::CommandTraffic;
 use crate::config::CoreConfig;
+pub(crate) use crate::message::host::{WriterNotice, WriterStatus};
 use crate::message::{
-    AnyRegionRequest, AnyRequest, ClusterView, CommandOverload, RegionResponse, RequestError,
-    RequestId,
+    AnyRegionRequest, AnyRequest, ClusterView, RegionResponse, RequestError, RequestId,
 };
 use crate::metrics::CoreMetrics;
 use crate::request::ReplyTo;
@@ -60,29 +57,6 @@ pub(crate) struct OutgoingRecord {
 pub(crate) struct UncommittedRecords {
     pub record_count: usize,
     pub byte_count: usize,
-}
-
-/// What a region's server tells its writer, apart from writes and link input.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum WriterNotice {
-    /// All deliveries below this epoch are complete.
-    SettledEpoch(u64),
-    /// The receiver of `stream` has committed a further `byte_count` bytes of deliveries.
-    Receipt {
-        stream: StreamId,
-        receipt: DeliveryReceipt,
-        byte_count: usize,
-    },
-}
-
-/// The part of a region's status that only its writer knows.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WriterStatus {
-    pub tick_cost: Duration,
-    pub frequent_checkpoints: Vec<FrequentCheckpoint>,
-    pub is_paused: bool,
-    pub undeliverable_accounts: Vec<AccountId>,
-    pub command_overload: Option<Box<CommandOverload>>,
 }
 
 /// The budgets and queues that the writers of one process share.
