@@ -37,6 +37,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zinc_flux_cluster_unhosted_regions{job="zinc-flux", instance="a"}', values: 0x9 2x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxRegionWithoutHost, eval_time: 10m }
+      - alertname: ZincFluxRegionWithoutHost
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: zinc-flux }
+            exp_annotations: { summary: "No host runs the physics of 2 regions" }
+
+  - interval: 1m
+    input_series:
       - { series: 'zinc_flux_cluster_overloaded_regions{job="zinc-flux", instance="a"}', values: 0x9 2x30 }
     alert_rule_test:
       - { alertname: ZincFluxRegionOverloaded, eval_time: 11m }

@@ -18,6 +18,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} regions are not serving" }
 
+      - alert: ZincFluxRegionWithoutHost
+        expr: max by (job) (zinc_flux_cluster_unhosted_regions) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No host runs the physics of {{ $value }} regions" }
+
       - alert: ZincFluxRegionOverloaded
         expr: max by (job) (zinc_flux_cluster_overloaded_regions) > 0
         for: 2m

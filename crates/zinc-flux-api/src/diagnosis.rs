@@ -70,6 +70,7 @@ impl ClusterStatus {
         problems.extend(self.iter_start_problems());
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
+        problems.extend(self.find_host_problem());
         problems.extend(self.iter_serving_problems());
         problems.extend(self.find_zone_problem());
         problems.extend(self.iter_command_problems());
@@ -223,6 +224,23 @@ impl ClusterStatus {
                 problem.message = problem.message.replace("{group}", subject);
             }
             problem
+        })
+    }
+
+    fn find_host_problem(&self) -> Option<ClusterProblem> {
+        let message = match self.hosts.as_ref()?.iter().any(|host| !host.is_draining) {
+            true => {
+                "no host runs the physics yet; the assigned hosts may be loading, or cannot reach the storage leader"
+            }
+            false => {
+                "no host runs the physics; commands continue, and ticks resume when a host connects"
+            }
+        };
+        let regions = self.regions.iter().filter(|region| region.lacks_host);
+        let regions = Vec::from_iter(regions.map(|region| region.id));
+        (!regions.is_empty()).then(|| ClusterProblem {
+            regions,
+            ..ClusterProblem::new(Severity::Critical, message)
         })
     }
 

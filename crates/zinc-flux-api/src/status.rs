@@ -82,6 +82,32 @@ pub struct ClusterStatus {
     /// The changes to the topology that are not complete.
     #[serde(default)]
     pub topology_changes: Vec<crate::ChangeProgress>,
+    /// The remote hosts that are connected to the observer, in order of name. Null if the nodes run the physics.
+    #[serde(default)]
+    pub hosts: Option<Vec<HostStatus>>,
+}
+
+/// The state of one remote host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HostStatus {
+    /// Identifies the process, so it changes with each start.
+    pub id: String,
+    /// A label for operators.
+    pub name: String,
+    /// The label of the host's build.
+    pub build: String,
+    /// The host's failure domain.
+    pub zone: Option<String>,
+    /// The cores that the host has for ticks.
+    pub core_count: f64,
+    /// Whether the host is shutting down.
+    pub is_draining: bool,
+    /// The number of regions that the host runs.
+    pub region_count: u32,
+    /// The cores that the host's ticks need at their nominal rates.
+    pub tick_load: f64,
+    /// Whether a region that the host runs is overloaded.
+    pub is_overloaded: bool,
 }
 
 /// The operator's intent for a node.
@@ -262,6 +288,15 @@ pub struct RegionStatus {
     /// Present while commands arrive faster than the region executes them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub command_overload: Option<CommandOverload>,
+    /// The `id` of the remote host that runs the region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
+    /// The `id` of the remote host that is meant to take the region over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby_host: Option<String>,
+    /// Whether the region serves commands, but does not tick because no remote host runs it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_host: bool,
 }
 
 /// The commands that have waited at a region's leader during the last second.

@@ -10,11 +10,14 @@
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
  *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
  *   command_overload?: {queueing_delay_ms: number},
+ *   host?: string, host_name?: string, lacks_host?: boolean,
  *   neighbors: number[], account_count: number, escrow_fraction: number,
  *   closed_neighbors: number[], cell_count: number, degraded_links: DegradedLink[]}} Region
  * @typedef {{id: number, http_url: string, machine: string, state: string, is_live: boolean,
  *   is_ready: boolean, is_overloaded: boolean, leader_count: number, replica_count: number,
  *   tick_load: number, version: {release: string, format_version: number} | null}} NodeStatus
+ * @typedef {{id: string, name: string, build: string, zone: string | null, is_draining: boolean,
+ *   is_overloaded: boolean, region_count: number, tick_load: number}} HostStatus
  * @typedef {{severity: string, message: string, nodes: number[], regions: number[],
  *   groups: string[], links: number[][]}} Problem
  * @typedef {{cells: string, accounts: string, escrow: string, drift: string | null}} Balance
@@ -22,7 +25,7 @@
  *   quantities: Record<string, Balance>}} Audit
  * @typedef {{world: World | null, directory: Group, nodes: NodeStatus[], regions: Region[],
  *   last_audit: Audit | null, observer: number, is_partial: boolean, problems: Problem[],
- *   hints?: Problem[]}} Status
+ *   hints?: Problem[], hosts?: HostStatus[] | null}} Status
  * @typedef {{region: number, cells: Record<string, string[]>}} RegionCells
  * @typedef {RegionCells & {width: number}} MapTile
  */
@@ -66,6 +69,8 @@ export class ApiClient {
     }
     const { url, status } = await selectBestAttempt(attempts);
     this.#url = url;
+    const hostNames = new Map(status.hosts?.map(({ id, name }) => [id, name]));
+    for (const region of status.regions) region.host_name = hostNames.get(region.host ?? "");
     for (const node of status.nodes) if (node.http_url) this.#nodeUrls.add(node.http_url);
     return status;
   }

@@ -41,6 +41,11 @@ export function getNodeColor(node) {
   return `hsl(${(45 + node * GOLDEN_ANGLE_DEGREES) % 360} 85% 66%)`;
 }
 
+/** @param {string} id */
+export function getHostColor(id) {
+  return getNodeColor(Number.parseInt(id.slice(-4), 16));
+}
+
 /** @type {Layer} */
 const PLANET_LAYER = {
   label: "heat, water and ore",
@@ -78,6 +83,11 @@ const OVERLAYS = {
     color: getNodeColor(Number(leader)),
     label: `node ${leader}`,
     value: Number(leader),
+  }),
+  host: ({ host, host_name: name }) => ({
+    color: host ? getHostColor(host) : UNKNOWN_COLOR,
+    label: name ?? host ?? "no host",
+    value: Number(Boolean(host)),
   }),
   tick_rate(region) {
     const hz = (region.is_overloaded ? region.achieved_tick_hz : null) ?? region.tick_hz;

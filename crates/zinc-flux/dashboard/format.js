@@ -33,8 +33,10 @@ export function formatTickRate({
   achieved_tick_hz: achievedHz,
   tick_hz: hz,
   is_overloaded,
+  lacks_host,
   state,
 }) {
+  if (lacks_host) return `0 of ${hz} Hz`;
   const isBehind = is_overloaded || state === "paused";
   return isBehind ? `${formatNumber(achievedHz ?? 0, 2)} of ${hz} Hz` : `${hz} Hz`;
 }

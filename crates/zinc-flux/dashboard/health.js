@@ -76,8 +76,10 @@ function summarizeProblems(status) {
   if (problems.length === 0) return ["healthy", "Healthy"];
   /** @type {Map<string, number>} */
   const regionCounts = new Map();
-  for (const { state, is_overloaded: isOverloaded, command_overload: overload } of regions) {
-    const label = isOverloaded || overload ? "overloaded" : state;
+  for (const region of regions) {
+    let label = region.state;
+    if (region.lacks_host) label = "without a host";
+    else if (region.is_overloaded || region.command_overload) label = "overloaded";
     if (label !== "serving") regionCounts.set(label, (regionCounts.get(label) ?? 0) + 1);
   }
   const parts = [

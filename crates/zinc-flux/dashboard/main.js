@@ -7,7 +7,7 @@ import { getElement } from "./elements.js";
 import { bindGestures } from "./gestures.js";
 import { renderAudits, renderHealth } from "./health.js";
 import { WorldMap } from "./map.js";
-import { renderBusiestRegions, renderLegend, renderNodes } from "./panels.js";
+import { renderBusiestRegions, renderHosts, renderLegend, renderNodes } from "./panels.js";
 import { renderRegionDetails, sampleRegion } from "./region.js";
 
 const MIN_POLL_INTERVAL_MS = 1000;
@@ -117,6 +117,7 @@ function setStatus(status) {
   renderHealth(status);
   renderAudits(audits, status, currentWorld?.quantities ?? []);
   renderNodes(status?.nodes ?? []);
+  renderHosts(status?.hosts);
   renderBusiestRegions(map.regions);
   renderMapPanel();
 }

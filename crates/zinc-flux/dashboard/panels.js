@@ -1,14 +1,15 @@
-// The tables of nodes and regions, and the legend.
+// The tables of nodes, hosts and regions, and the legend.
 
 /**
- * @import {NodeStatus, Quantity, Region} from "./api.js"
+ * @import {HostStatus, NodeStatus, Quantity, Region} from "./api.js"
  * @import {WorldMap} from "./map.js"
  */
-import { formatColor, getNodeColor } from "./colors.js";
+import { formatColor, getHostColor, getNodeColor } from "./colors.js";
 import {
   createElement,
   createRegionButton,
   createSwatch,
+  getElement,
   renderTable,
   updateChildren,
 } from "./elements.js";
@@ -39,6 +40,25 @@ function createNodeRow(node) {
     createElement("span", [health], className),
     ...figures.map((figure) => (node.is_live ? figure : "–")),
   ];
+}
+
+/** @param {HostStatus[] | null | undefined} hosts Absent if the nodes run the physics. */
+export function renderHosts(hosts) {
+  for (const id of ["host-section", "host-overlay"]) getElement(id).hidden = !hosts;
+  const rows = (hosts ?? [])
+    .toSorted((left, right) => right.tick_load - left.tick_load)
+    .map((host) => {
+      const warning = host.is_draining ? "draining" : host.is_overloaded && "overloaded";
+      return [
+        createSwatch(getHostColor(host.id), host.name),
+        host.build,
+        host.zone ?? "–",
+        createElement("span", [warning || "ready"], warning ? "warning" : "healthy"),
+        `${host.region_count}`,
+        formatPercent(host.tick_load),
+      ];
+    });
+  renderTable("hosts", ["Host", "Build", "Zone", "Health", "Runs", "Tick load"], rows);
 }
 
 /** @param {Region[]} regions */

@@ -76,6 +76,8 @@ export function renderRegionDetails(world, region, sample) {
 function describeActivity(region) {
   if (region.leader === null) return [];
   return [
+    ...(region.host ? [`host ${region.host_name ?? region.host}`] : []),
+    ...(region.lacks_host ? ["no host"] : []),
     `tick ${region.tick} at ${formatTickRate(region)}, ${region.tick_cost_us} µs each`,
     `escrow use ${formatPercent(region.escrow_fraction)}`,
     `${region.account_count} accounts`,

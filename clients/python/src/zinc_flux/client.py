@@ -32,6 +32,8 @@ from .models import (
     CommandResult,
     FeedEntry,
     FeedPage,
+    Host,
+    HostList,
     Region,
     RegionList,
     StateEntry,
@@ -250,6 +252,10 @@ class Client:
     def list_regions(self) -> list[Region]:
         """Returns the state of every region. It may lag."""
         return self._transport.fetch_model(RegionList, Request("GET", "regions")).regions
+
+    def list_hosts(self) -> list[Host]:
+        """Returns the connected remote hosts, in order of name. It may lag."""
+        return self._transport.fetch_model(HostList, Request("GET", "status")).hosts or []
 
     def read_feed(self, region: int, after_sequence: int = 0) -> FeedPage:
         """Reads a page of the retained commands that follow `after_sequence`."""

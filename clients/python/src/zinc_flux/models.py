@@ -152,6 +152,29 @@ class Region(BaseModel):
     blocked_cause: str | None
     remedy: str | None = None
     command_overload: CommandOverload | None = None
+    host: str | None = None
+    standby_host: str | None = None
+    lacks_host: bool = False
+
+
+class Host(BaseModel):
+    """A remote host. Its `id` changes with each start, and `Region.host` refers to it."""
+
+    id: str
+    name: str
+    build: str
+    zone: str | None
+    core_count: float
+    is_draining: bool
+    region_count: int
+    tick_load: float
+    is_overloaded: bool
+
+
+class HostList(BaseModel):
+    """The remote hosts in a status; `None` if the nodes run the physics."""
+
+    hosts: list[Host] | None = None
 
 
 class FeedEntry(BaseModel):

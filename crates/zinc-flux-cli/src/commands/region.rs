@@ -62,6 +62,7 @@ async fn print_regions(client: &Client) -> Result<()> {
             format_figure(format_percent(region.tick_load)),
             match region.is_overloaded {
                 true => "overloaded".to_owned(),
+                false if region.lacks_host => "no host".to_owned(),
                 false => region.group.state.as_str().to_owned(),
             },
         ]

@@ -30,6 +30,7 @@ pub async fn print_status(arguments: &ReportArguments) -> Result<()> {
     let probes = client.probe_silent_nodes(&status).await;
     print_overview(&status)?;
     print_nodes(&status, &probes)?;
+    print_hosts(&status)?;
     print_busiest_regions(&status)?;
     let mut problems = list_probe_problems(&status, &probes);
     problems.extend(status.problems);
@@ -96,6 +97,7 @@ fn summarize_rates(regions: &[RegionStatus]) -> String {
     for region in regions {
         let label = match region.group.state {
             _ if region.is_overloaded => format!("below {} Hz", region.tick_hz),
+            _ if region.lacks_host => "without a host".to_owned(),
             GroupState::Serving => format!("at {} Hz", region.tick_hz),
             state => state.as_str().to_owned(),
         };
@@ -145,6 +147,46 @@ fn print_nodes(status: &ClusterStatus, probes: &Probes) -> Result<()> {
         "LEADS REGIONS",
     ];
     print_table(&header, rows)
+}
+
+fn print_hosts(status: &ClusterStatus) -> Result<()> {
+    let Some(hosts) = &status.hosts else {
+        return Ok(());
+    };
+    if hosts.is_empty() {
+        return print_line("\nNo remote host is connected.");
+    }
+    let mut regions_by_host = BTreeMap::<_, Vec<_>>::new();
+    for region in &status.regions {
+        (regions_by_host.entry(region.host.as_ref()).or_default()).push(region.id);
+    }
+    let rows = hosts.iter().map(|host| {
+        let state = match host {
+            _ if host.is_draining => "draining",
+            _ if host.is_overloaded => "overloaded",
+            _ => "ready",
+        };
+        [
+            host.name.clone(),
+            state.to_owned(),
+            host.build.clone(),
+            format_list(&host.zone),
+            format_percent(host.tick_load),
+            format_ids(regions_by_host.remove(&Some(&host.id)).unwrap_or_default()),
+        ]
+    });
+    print_line("")?;
+    print_table(
+        &[
+            "HOST",
+            "STATE",
+            "BUILD",
+            "ZONE",
+            "TICK LOAD",
+            "RUNS REGIONS",
+        ],
+        rows,
+    )
 }
 
 fn describe_node_state(node: &NodeStatus, probes: &Probes) -> &'static str {

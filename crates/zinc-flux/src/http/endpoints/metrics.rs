@@ -69,6 +69,7 @@ pub async fn get_metrics(
         && status.directory.leader == Some(node_id.0)
     {
         register_cluster_metrics(&mut registry, &status);
+        register_host_metrics(&mut registry, &status);
         register_overload_metrics(&mut registry, &status);
         register_quantity_metrics(&mut registry, status.last_audit);
     }
@@ -281,6 +282,22 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
             ),
         ],
     );
+}
+
+#[rustfmt::skip]
+fn register_host_metrics(registry: &mut Registry, status: &ClusterStatus) {
+    let Some(hosts) = &status.hosts else { return };
+    let draining_count = hosts.iter().filter(|host| host.is_draining).count();
+    let unhosted_count = status.regions.iter().filter(|region| region.lacks_host).count();
+    register_gauges(registry, &[
+        ("cluster_hosts", "Connected remote hosts", hosts.len() as u64),
+        ("cluster_draining_hosts", "Remote hosts that are shutting down", draining_count as u64),
+        ("cluster_unhosted_regions", "Serving regions that no remote host runs", unhosted_count as u64),
+    ]);
+    let core_count: f64 = hosts.iter().filter(|host| !host.is_draining).map(|host| host.core_count).sum();
+    let tick_load: f64 = status.regions.iter().map(|region| region.tick_load).sum();
+    registry.register("cluster_host_cores", "Cores for ticks on the hosts that do not drain", ConstGauge::new(core_count));
+    registry.register("cluster_tick_load_cores", "Cores that all ticks need at their nominal rates", ConstGauge::new(tick_load));
 }
 
 fn register_overload_metrics(registry: &mut Registry, status: &ClusterStatus) {

@@ -3,14 +3,14 @@
 use axum::{Extension, Json};
 use zinc_flux_api::{
     CallerLoad, ClusterProblem, ClusterStatus, CommandOverload, DegradedLink, DuplicateAccount,
-    FrequentCheckpoint, GroupState, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus,
-    Remedy, Severity, ShardStatus,
+    FrequentCheckpoint, GroupState, GroupStatus, HostStatus, NodeState, NodeStatus, RegionList,
+    RegionStatus, Remedy, Severity, ShardStatus,
 };
 use zinc_flux_cluster::control::{
-    self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
+    self, ControlRequest, ControlResponse, GroupOverview, HostOverview, MemberState, NodeOverview,
     RegionOverview, ShardOverview,
 };
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{RegionId, RegionPhase};
 
 use super::audits::encode_audit;
 use super::commands::describe_refusal;
@@ -52,7 +52,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
         regions: status
             .regions
             .iter()
-            .map(|region| encode_region(registry, region))
+            .map(|region| encode_region(registry, region, status.hosts.is_some()))
             .collect(),
         registry: (0..).zip(&status.shards).map(encode_shard).collect(),
         last_audit: status.last_audit.as_ref().map(encode_audit),
@@ -66,6 +66,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .iter()
             .map(super::topology::encode_change)
             .collect(),
+        hosts: (status.hosts.as_ref()).map(|hosts| hosts.iter().map(encode_host).collect()),
     };
     encoded_status.tolerates_zone_loss =
         (encoded_status.count_zone_exposed_groups()).map(|group_count| group_count == 0);
@@ -160,7 +161,26 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
     }
 }
 
-fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatus {
+fn encode_host(host: &HostOverview) -> HostStatus {
+    let descriptor = host.descriptor.clone();
+    HostStatus {
+        id: descriptor.id.to_string(),
+        name: descriptor.name,
+        build: descriptor.build,
+        zone: descriptor.zone,
+        core_count: descriptor.core_count,
+        is_draining: host.is_draining,
+        region_count: host.region_count,
+        tick_load: host.tick_load,
+        is_overloaded: host.is_overloaded,
+    }
+}
+
+fn encode_region(
+    registry: Registry<'_>,
+    region: &RegionOverview,
+    needs_host: bool,
+) -> RegionStatus {
     let status = region.status.as_ref();
     let links = status.iter().flat_map(|status| &status.degraded_links);
     RegionStatus {
@@ -199,6 +219,12 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         command_overload: (status.and_then(|status| status.command_overload.as_deref()))
             .filter(|_| region.group.leader.is_some())
             .map(encode_overload),
+        host: status.and_then(|status| Some(status.host?.to_string())),
+        standby_host: region.standby_host.map(|host| host.to_string()),
+        lacks_host: needs_host
+            && region.group.state == control::GroupState::Serving
+            && status
+                .is_some_and(|status| status.host.is_none() && status.phase == RegionPhase::Active),
     }
 }
 
