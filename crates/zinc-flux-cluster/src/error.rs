@@ -36,6 +36,8 @@ pub enum FatalError {
         active_version: u8,
         supported_version: u8,
     },
+    #[error("storage node {node} has refused this host: {cause}")]
+    HostRefused { node: NodeId, cause: String },
     #[error("the snapshot of region {region} at index {index} cannot be decoded: {source}")]
     InvalidSnapshot {
         region: RegionId,

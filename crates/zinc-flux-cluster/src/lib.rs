@@ -2,7 +2,7 @@
 //!
 //! [`NodeCore`] hosts region replicas, routes their frames, serves requests and runs the control
 //! plane. Time, randomness, disk and network are inputs, so the same code runs in a real process
-//! and in the deterministic simulator.
+//! and in the deterministic simulator. [`HostCore`] is the same for a remote host, which only runs regions.
 
 mod admission;
 mod backoff;
@@ -27,6 +27,7 @@ mod node;
 mod region;
 mod registry;
 mod relay;
+mod remote_host;
 mod request;
 mod route;
 mod state_decoder;
@@ -51,5 +52,6 @@ pub use node::NodeCore;
 pub use region::{
     BackgroundJob, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
 };
+pub use remote_host::{HostConfig, HostCore};
 pub use request::MAX_PENDING_REQUEST_COUNT;
 pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

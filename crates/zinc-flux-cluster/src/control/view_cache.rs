@@ -50,9 +50,7 @@ impl ViewCache {
 
     /// Applies `update` if it continues and advances the view. Returns whether it did.
     pub fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) -> bool {
-        let version = self.view.version;
-        if update.base_version > version || update.pages.iter().all(|page| page.version <= version)
-        {
+        if !update.continues_version(self.view.version) {
             return false;
         }
         // Without the route table's reference, the view is usually updated in place.

@@ -72,6 +72,11 @@ pub struct ViewUpdate {
 }
 
 impl ViewUpdate {
+    /// Returns whether the update applies to a view at `version`, and advances it.
+    pub(crate) fn continues_version(&self, version: LogId) -> bool {
+        self.base_version <= version && self.pages.iter().any(|page| page.version > version)
+    }
+
     pub(crate) fn has_page(&self, key: PageKey) -> bool {
         self.pages.iter().any(|page| page.key == key)
     }

@@ -307,6 +307,7 @@ impl NodeCore {
                     self.control.finish_upload_job(&mut self.context, *job);
                     Ok(())
                 }
+                JobOwner::Follow(_) => unreachable!("only a remote host follows a region"),
                 JobOwner::Control(job) => self.control.finish_job(&mut self.context, job),
                 JobOwner::Shard(job) => self.shards.finish_job(&mut self.context, *job),
             };

@@ -222,7 +222,7 @@ impl AccountJobs {
     }
 
     /// Frees `value` in a job.
-    pub(super) fn drop_value(&mut self, value: impl Send + 'static) {
+    pub(crate) fn drop_value(&mut self, value: impl Send + 'static) {
         self.garbage.push(Box::new(value));
     }
 

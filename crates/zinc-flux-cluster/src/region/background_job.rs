@@ -1,6 +1,9 @@
 //! The work that a node leaves to a thread without its lock.
 
-use super::account_jobs::AccountJob;
+use zinc_flux_blob::BlobError;
+use zinc_flux_ledger::RegionId;
+
+use super::account_jobs::{AccountJob, AccountJobs};
 use super::apply_jobs::ApplyJob;
 use super::snapshot_jobs::SnapshotJob;
 use super::state_jobs::StateJob;
@@ -18,6 +21,7 @@ pub(crate) enum JobOwner {
     Control(ControlJob),
     Store(Box<zinc_flux_replication::StoreJob>),
     Upload(Box<crate::control::UploadJob>),
+    Follow(Box<crate::remote_host::FollowJob>),
 }
 
 pub(crate) struct RegionJob(pub(super) JobKind);
@@ -27,6 +31,30 @@ pub(super) enum JobKind {
     Apply(ApplyJob),
     Snapshot(SnapshotJob),
     State(StateJob),
+}
+
+impl AccountJobs {
+    /// Removes the next job of a remote host, whose writers only load and free accounts.
+    pub(crate) fn poll_background_job(&mut self) -> Option<BackgroundJob> {
+        let job = RegionJob(JobKind::Account(self.poll_job()?));
+        Some(BackgroundJob(JobOwner::Region(job)))
+    }
+}
+
+impl RegionJob {
+    /// Completes such a job, and returns the result of each of its loads.
+    pub(crate) fn finish_loads(self) -> Vec<(RegionId, Result<(), BlobError>)> {
+        let JobKind::Account(mut job) = self.0 else {
+            return Vec::new();
+        };
+        job.run();
+        match job {
+            AccountJob::Load(loads) => {
+                Vec::from_iter(loads.into_iter().map(|load| (load.region, load.result)))
+            }
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// A driver runs each class on threads of its own, so that no job waits for one of another.
@@ -52,7 +80,10 @@ impl BackgroundJob {
             JobOwner::Region(RegionJob(JobKind::Snapshot(_)))
             | JobOwner::Store(_)
             | JobOwner::Upload(_) => JobClass::Bulk,
-            JobOwner::Region(_) | JobOwner::Shard(_) | JobOwner::Control(_) => JobClass::State,
+            JobOwner::Region(_)
+            | JobOwner::Shard(_)
+            | JobOwner::Control(_)
+            | JobOwner::Follow(_) => JobClass::State,
         }
     }
 
@@ -64,6 +95,7 @@ impl BackgroundJob {
             JobOwner::Control(job) => return job.run(),
             JobOwner::Store(job) => return job.run(),
             JobOwner::Upload(job) => return job.run(),
+            JobOwner::Follow(job) => return job.run(),
         };
         match kind {
             JobKind::Account(job) => job.run(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_ledger::{LinkExchange, RegionLeader, RegionState, SealedTick};
+use zinc_flux_ledger::{LinkInbox, RegionLeader, RegionState, SealedTick};
 
 use super::apply_jobs::ReplicaState;
 use super::server::RegionServer;
@@ -97,7 +97,7 @@ impl WriterContext for LocalContext<'_> {
         self.server.commit_queue.get_uncommitted_records()
     }
 
-    fn get_inbox(&mut self) -> &mut LinkExchange {
+    fn get_inbox(&mut self) -> &mut LinkInbox {
         &mut self.server.exchange
     }
 
@@ -122,7 +122,7 @@ impl WriterContext for LocalContext<'_> {
         tick.finish(&mut self.server.exchange)
     }
 
-    fn append_record(&mut self, record: OutgoingRecord) -> Option<u64> {
+    fn append_record(&mut self, _: &mut RegionLeader, record: OutgoingRecord) -> Option<u64> {
         self.server.append_record(self.context, record)
     }
 }

@@ -54,4 +54,10 @@ pub(crate) use self::account_jobs::AccountJobs;
 pub(crate) use self::background_job::JobOwner;
 pub use self::background_job::{BackgroundJob, JobClass};
 pub(crate) use self::host::RegionHost;
+pub(crate) use self::tick::{Checkout, Checkouts};
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
+pub(crate) use self::tick_outcomes::TickStart;
+pub(crate) use self::writer::{RegionWriter, build_ledger_config};
+pub(crate) use self::writer_context::{
+    DeferredResponse, OutgoingRecord, UncommittedRecords, WriterContext, WriterResources,
+};

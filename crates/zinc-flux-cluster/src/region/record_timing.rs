@@ -29,7 +29,7 @@ pub(crate) struct OpenWrites {
 }
 
 /// What becomes of an open record.
-pub(super) enum RecordAction {
+pub(crate) enum RecordAction {
     WaitUntil(Duration),
     Append(Urgency),
 }

@@ -65,7 +65,7 @@ impl TickSchedule {
 
 /// Identifies a tick from its checkout until its return.
 #[derive(Clone, Copy)]
-pub(super) struct Checkout {
+pub(crate) struct Checkout {
     id: u64,
     pub region: RegionId,
     pub term: u64,
@@ -94,12 +94,12 @@ impl RegionCheckout {
 /// Return it through `NodeCore::commit_tick` or `NodeCore::abort_tick`. A tick that is dropped
 /// counts as hung: after `open_tick_timeout` the node gives up all its regions.
 pub struct RegionTick {
-    pub(super) checkout: Checkout,
-    pub(super) tick: Box<OpenTick>,
+    pub(crate) checkout: Checkout,
+    pub(crate) tick: Box<OpenTick>,
 }
 
 impl RegionTick {
-    /// Returns the Raft term of the leadership that the tick belongs to.
+    /// Returns the Raft term of the leadership that the tick belongs to, or the epoch of a remote host's lease.
     pub fn get_term(&self) -> u64 {
         self.checkout.term
     }
@@ -130,10 +130,10 @@ impl DerefMut for RegionTick {
 
 /// A finished tick, ready for `NodeCore::commit_tick`.
 pub struct SealedRegionTick {
-    pub(super) checkout: Checkout,
-    pub(super) cost: Duration,
+    pub(crate) checkout: Checkout,
+    pub(crate) cost: Duration,
     /// `None` if the tick was poisoned.
-    pub(super) tick: Option<SealedTick>,
+    pub(crate) tick: Option<SealedTick>,
 }
 
 /// Why a tick cannot begin or commit. The call had no effect.
@@ -155,7 +155,7 @@ pub enum TickError {
 
 /// The ticks that hosts have begun and not returned.
 #[derive(Default)]
-pub(super) struct Checkouts {
+pub(crate) struct Checkouts {
     last_id: u64,
     last_region: RegionId,
     /// Ordered by ID, and therefore by start time.
@@ -206,9 +206,26 @@ impl Checkouts {
 
     /// Returns a tick that has newly exceeded `open_tick_timeout`.
     pub fn poll_hung_tick(&mut self, context: &Context) -> Option<Checkout> {
-        let checkout = self.open.pop_front_if(|checkout| {
-            context.now.monotonic - checkout.start.time >= context.config.open_tick_timeout
-        })?;
+        self.poll_overdue_tick(context.now.monotonic, context.config.open_tick_timeout)
+    }
+
+    /// Returns when a tick next exceeds `timeout`, or ceases to be [expected](Self::is_expected_to_return).
+    pub fn get_next_timeout(&self, now: Duration, timeout: Duration) -> Option<Duration> {
+        let slow_deadlines = self.hung.values().filter_map(|checkout| {
+            Some(checkout.start.time + 2 * *self.slow_tick_durations.get(&checkout.region)?)
+        });
+        let deadline = self
+            .open
+            .front()
+            .map(|checkout| checkout.start.time.saturating_add(timeout));
+        (slow_deadlines.filter(|&time| time > now))
+            .chain(deadline)
+            .min()
+    }
+
+    /// Returns a tick that has newly exceeded `timeout`.
+    pub fn poll_overdue_tick(&mut self, now: Duration, timeout: Duration) -> Option<Checkout> {
+        let checkout = (self.open).pop_front_if(|checkout| now - checkout.start.time >= timeout)?;
         self.hung.insert(checkout.id, checkout);
         Some(checkout)
     }

@@ -174,13 +174,16 @@ impl RegionWriter {
         urgency: Urgency,
     ) -> Option<u64> {
         self.writes.open_writes = Default::default();
-        let index = context.append_record(OutgoingRecord {
-            record,
-            deferrable,
-            responses: std::mem::take(&mut self.writes.open_responses),
-            apply_cost: std::mem::take(&mut self.writes.open_apply_cost),
-            urgency,
-        });
+        let index = context.append_record(
+            self.leader.as_mut()?,
+            OutgoingRecord {
+                record,
+                deferrable,
+                responses: std::mem::take(&mut self.writes.open_responses),
+                apply_cost: std::mem::take(&mut self.writes.open_apply_cost),
+                urgency,
+            },
+        );
         if index.is_none() {
             self.leader = None;
         }

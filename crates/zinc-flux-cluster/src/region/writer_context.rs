@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_ledger::{DeferrableRecord, LinkExchange, RegionLeader, RegionState, SealedTick};
+use zinc_flux_ledger::{DeferrableRecord, LinkInbox, RegionLeader, RegionState, SealedTick};
 
 use super::account_cache::AccountCache;
 use super::account_jobs::AccountJobs;
@@ -103,7 +103,7 @@ pub(crate) trait WriterContext {
     fn get_uncommitted_records(&self) -> UncommittedRecords;
 
     /// Returns the link input that the writer has not taken.
-    fn get_inbox(&mut self) -> &mut LinkExchange;
+    fn get_inbox(&mut self) -> &mut LinkInbox;
 
     /// Returns whether an earlier copy of the write of `reply_to` may have been executed.
     fn is_resent(&self, reply_to: ReplyTo) -> bool;
@@ -120,7 +120,7 @@ pub(crate) trait WriterContext {
     /// Keeps the link output of `tick` for the record that is appended next, and returns that record.
     fn finish_tick(&mut self, tick: SealedTick) -> (Box<RegionLeader>, Bytes);
 
-    /// Appends `record` to the region's log. Returns its index, or 0 if it is empty. After `None`, the
-    /// speculative state has diverged from the log.
-    fn append_record(&mut self, record: OutgoingRecord) -> Option<u64>;
+    /// Appends `record`, which `leader` has just sealed, to the region's log. Returns its index, or 0 if it is
+    /// empty. After `None`, the speculative state has diverged from the log.
+    fn append_record(&mut self, leader: &mut RegionLeader, record: OutgoingRecord) -> Option<u64>;
 }

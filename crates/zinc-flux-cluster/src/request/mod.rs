@@ -17,7 +17,7 @@ use zinc_flux_replication::GroupId;
 use crate::message::{AnyRequest, RequestId, RequestResult};
 pub(crate) use inbound::{InboundRequest, InboundRequests, ReplyTo};
 pub use outbound::MAX_PENDING_REQUEST_COUNT;
-pub(crate) use outbound::{OutboundRequests, Requester};
+pub(crate) use outbound::{OutboundRequests, Requester, mask_unstored_errors};
 
 pub(crate) use crate::backoff::compute_backoff;
 

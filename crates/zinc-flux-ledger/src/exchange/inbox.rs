@@ -6,7 +6,7 @@
 use zinc_flux_prefetch::prefetch_struct;
 
 use super::{LimitedLinks, LinkSession};
-use crate::{CutMarker, QuantityDefinition, RegionState};
+use crate::{CutMarker, QuantityDefinition, RegionId, RegionState};
 
 /// What the neighbors have sent and the leader has not collected.
 pub struct LinkInbox {
@@ -37,6 +37,11 @@ impl LinkInbox {
     /// Returns the marker that the leader logs before it uses the received frames.
     pub fn get_received_marker(&self) -> CutMarker {
         self.marker
+    }
+
+    /// Iterates over the neighbors, each with the sequence number up to which its transfers are held.
+    pub fn list_held_sequences(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        (self.links.iter()).map(|session| (session.peer, session.received.sequence))
     }
 
     /// Prefetches what a tick reads into the CPU cache. It has no observable effect.

@@ -4,6 +4,8 @@
 
 mod protocol;
 
+pub(crate) use protocol::mask_unstored_errors;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 

@@ -61,7 +61,7 @@ fn has_ordered_commands(request: &AnyRequest) -> bool {
 }
 
 /// Reports an unknown outcome for each command that another copy of the request may still execute.
-fn mask_unstored_errors(result: &mut RequestResult) {
+pub(crate) fn mask_unstored_errors(result: &mut RequestResult) {
     let Ok(Response::Region(RegionResponse::Commands(results))) = result else {
         return;
     };
