@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{mix_bits, write_value};
-use crate::state::Parcel;
-use crate::{RegionId, RegionState, StreamId};
+use crate::exchange::compute_checksum;
+use crate::state::{Link, Parcel};
+use crate::{Direction, HaltCause, RegionId, RegionState, StreamId};
 
 /// The combined tags of the input that one record logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,7 @@ pub(crate) enum TagKind {
     DeliveryPosition,
     DeliveryPayload,
     Receipt,
+    Halt,
 }
 
 #[inline]
@@ -73,4 +75,21 @@ pub(crate) fn compute_acknowledgement_tag(peer: RegionId, sequence: u64, checksu
 pub(crate) fn compute_receipt_tag(stream: StreamId, sequence: u64, receiver: RegionId) -> u64 {
     let regions = [stream.from_region, stream.to_region, receiver].map(|region| region.0.into());
     hash_integers(TagKind::Receipt, regions.into_iter().chain([sequence]))
+}
+
+/// A host computes this tag itself. It proves that the counters which the input contradicts are the
+/// logged ones, so that a host whose own copy is corrupt cannot halt `link`.
+pub(crate) fn compute_halt_tag(link: &Link, direction: Direction, cause: HaltCause) -> u64 {
+    let counters = &link.get_end(direction).counters;
+    let rows = counters.lanes.get_rows().iter();
+    let totals = rows.map(|row| weigh_total(row.quantity, row.total as u64));
+    let integers = [
+        link.peer.0.into(),
+        direction as u64,
+        cause as u64,
+        counters.sequence,
+        compute_checksum(&counters.lanes, link.get_pair_count()),
+        totals.fold(0, u64::wrapping_add),
+    ];
+    hash_integers(TagKind::Halt, integers)
 }

@@ -11,6 +11,7 @@
 //! | [`OpenTick`] | The host | One tick's reads and writes; owns the leader meanwhile |
 //! | [`LinkExchange`] | The leader | Frames to and from the neighbors |
 //! | [`LinkInbox`] | The exchange, or a remote host | What the frames have delivered to the leader |
+//! | [`RecordValidator`] | A storage leader | Checks a remote host's records before they are proposed |
 
 pub mod audit;
 mod balances;
@@ -70,4 +71,4 @@ pub use state::{
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};
 pub use trade::*;
-pub use validation::ForwardedValues;
+pub use validation::{ForwardedValues, RecordValidator, ValidatedRecord, ValidationError};

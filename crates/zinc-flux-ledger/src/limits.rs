@@ -107,6 +107,8 @@ pub const MAX_CUT_SNAPSHOT_COUNT: usize = 4;
 /// Bytes that the sends, sources, sinks, bounds and commands of one record log. Once they exceed it,
 /// the record accepts no further one. Credits and field checkpoints do not count.
 pub const MAX_RECORD_WRITE_BYTES: usize = 32 << 20;
+/// The size of a remote host's record, with its credits and a checkpoint of every cell.
+pub const MAX_HOST_RECORD_BYTES: usize = 768 << 20;
 /// Bytes in a frame.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 

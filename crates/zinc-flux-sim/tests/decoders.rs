@@ -84,3 +84,8 @@ fn accepted_stream_messages_round_trip() {
 fn reconciled_logs_give_valid_states() {
     check_target(fuzz::fuzz_salvage);
 }
+
+#[test]
+fn accepted_host_records_keep_the_world_balanced() {
+    check_target(fuzz::fuzz_host_record);
+}

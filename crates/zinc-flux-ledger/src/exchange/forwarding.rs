@@ -28,7 +28,7 @@ const HALTS_FLAG: u8 = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkInput {
     marker: CutMarker,
-    /// Empty unless a neighbor has sent further quantities.
+    /// Empty unless a neighbor has sent quantities that the region has not committed.
     registry: Vec<(QuantityDefinition, u64)>,
     /// The index, the flags and the parts of each link that has input.
     links: Bytes,
@@ -57,7 +57,6 @@ pub enum InputError {
 pub(super) struct DrainedInput {
     pub has_later_frame: bool,
     marker_epoch: u64,
-    quantity_count: usize,
 }
 
 impl LinkExchange {
@@ -81,10 +80,8 @@ impl LinkExchange {
         for (index, session) in inbox.links.iter_mut().enumerate() {
             session.drain_input(index, &mut links);
         }
-        let mut registry = Vec::new();
-        if inbox.peer_registry.len() > drained.quantity_count {
-            registry.clone_from(&inbox.peer_registry);
-            drained.quantity_count = registry.len();
+        let registry = inbox.peer_registry.clone();
+        if !registry.is_empty() {
             values.add_quantities(&registry);
         }
         let marker = inbox.marker;

@@ -52,7 +52,7 @@ pub(super) fn write_section(section: &[u8], output: &mut Vec<u8>) {
 }
 
 #[inline(always)]
-pub(super) fn read_section<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+pub(crate) fn read_section<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let length = reader.read_integer()?;
     reader.read_bytes(length)
 }

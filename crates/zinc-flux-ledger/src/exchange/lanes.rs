@@ -7,7 +7,8 @@ use multiversion::multiversion;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_spare_capacity};
 
 use crate::codec::{
-    BLOCK_LENGTH, DecodeError, Reader, for_each_section_vector, mix_bits, read_section,
+    BLOCK_LENGTH, DecodeError, PackedVector, Reader, for_each_section_vector, mix_bits,
+    read_section,
 };
 use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::LaneTable;
@@ -48,6 +49,24 @@ pub(crate) fn weigh_block(quantity: usize, block_index: usize, sum: u64) -> u64 
     sum.wrapping_mul(mix_bits((quantity as u64) << 32 | block_index as u64) | 1)
 }
 
+/// Returns the part of the checksum that the `amounts` of `quantity` contribute.
+#[inline(always)]
+pub(crate) fn weigh_vector(quantity: usize, amounts: PackedVector) -> u64 {
+    let mut checksum = 0u64;
+    amounts.for_each_block(
+        #[inline(always)]
+        |pairs, block| {
+            let mut sum = 0u64;
+            block.for_each_value(|pair, amount| {
+                sum = sum.wrapping_add(weigh_amount(pair, amount));
+            });
+            checksum =
+                checksum.wrapping_add(weigh_block(quantity, pairs.start / BLOCK_LENGTH, sum));
+        },
+    );
+    checksum
+}
+
 /// Validates `section` and computes its checksum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub(crate) fn summarize_section(
@@ -63,17 +82,9 @@ pub(crate) fn summarize_section(
         #[inline(always)]
         |quantity, amounts| {
             summary.quantity_count = summary.quantity_count.max(quantity + 1);
-            amounts.for_each_block(
-                #[inline(always)]
-                |pairs, block| {
-                    let mut sum = 0u64;
-                    block.for_each_value(|pair, amount| {
-                        sum = sum.wrapping_add(weigh_amount(pair, amount));
-                    });
-                    let checksum = weigh_block(quantity, pairs.start / BLOCK_LENGTH, sum);
-                    summary.checksum = summary.checksum.wrapping_add(checksum);
-                },
-            );
+            summary.checksum = summary
+                .checksum
+                .wrapping_add(weigh_vector(quantity, amounts));
         },
     )?;
     reader.check_end()?;

@@ -21,9 +21,10 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 pub use forwarding::{InputError, LinkInput};
+pub(crate) use frame::read_section;
 pub use inbox::LinkInbox;
 pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
-pub(crate) use lanes::{weigh_amount, weigh_block};
+pub(crate) use lanes::{compute_checksum, weigh_amount, weigh_block, weigh_vector};
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
 pub(crate) use session::LinkConditions;
@@ -234,6 +235,9 @@ impl LinkExchange {
         self.idle_until = None;
         if state.topology.link_version != self.link_version {
             self.follow_link_changes(state);
+        }
+        if self.inbox.peer_registry.len() <= state.quantities.len() {
+            self.inbox.peer_registry.clear();
         }
         if state.tick_rate != self.tick_rate {
             self.tick_rate = state.tick_rate;

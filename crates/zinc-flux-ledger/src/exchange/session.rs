@@ -173,6 +173,12 @@ impl LinkSession {
         if !self.belongs_to(link) {
             *self = Self::new(link);
         }
+        // A remote host has logged input from an earlier storage leader. Once that is acknowledged, a
+        // full frame lacks its parcels.
+        if link.inbound.counters.sequence > self.received.sequence {
+            self.restart_input(link);
+            self.is_reply_due = true;
+        }
         // Rate matching must not delay the draining of a closed border.
         self.is_reply_due |=
             link.is_closed && link.outbound.counters.sequence > self.transmitted_sequence;

@@ -3,10 +3,13 @@
 //! It is encoded on the tick's thread, while its inputs are in the cache. Invariant: the exchange
 //! reads it only after the tick's record has committed.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{read_section, write_section};
+use super::input::read_totals;
 use super::session::LinkConditions;
 use crate::codec::{DecodeError, Reader, write_integer};
 
@@ -40,12 +43,35 @@ impl<'a> LinkOutput<'a> {
 pub(crate) type LimitedLinks = Vec<(usize, LinkConditions)>;
 
 /// What the frames of a sealed tick will hold.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct TickOutput {
     pub(crate) tick: u64,
     /// One [`LinkOutput`] per link.
     pub(super) bytes: Vec<u8>,
     pub(crate) conditions: LimitedLinks,
+}
+
+/// A rollback leaves empty rows in a leader's counters, so zeros and the order of totals do not count.
+impl PartialEq for TickOutput {
+    fn eq(&self, other: &Self) -> bool {
+        let [links, other_links] = [self, other].map(|output| {
+            output.iter_links().map(|link| {
+                let mut totals = BTreeMap::new();
+                let result = read_totals(link.applied_totals, |quantity, total| {
+                    totals.extend((total != 0).then_some((quantity, total)));
+                });
+                let sequences = [link.sent_sequence, link.applied_sequence];
+                (
+                    sequences,
+                    result.map(|()| totals),
+                    link.lanes,
+                    link.lane_checksum,
+                    link.halo,
+                )
+            })
+        });
+        (self.tick, &self.conditions) == (other.tick, &other.conditions) && links.eq(other_links)
+    }
 }
 
 /// The part of a [`TickOutput`] that does not follow from the tick's record. It holds no units.

@@ -206,6 +206,12 @@ impl LoggedFields {
         fields.map(|field| field.sum_cells(links)).collect()
     }
 
+    /// Returns the change of the total of `quantity` since its checkpoint, and the pool's part of that.
+    pub fn get_unsettled_units(&self, quantity: usize, links: &[Link]) -> [i128; 2] {
+        let field = &self.fields[quantity];
+        [field.get_unsettled_units(links), field.pool.get_net_units()]
+    }
+
     /// Checks that `totals`, the result of [`sum_cells`](Self::sum_cells), are not negative.
     pub fn check_totals(&self, totals: &[u128]) -> Result<(), RecordError> {
         for (field, total) in self.fields.iter().zip(totals) {

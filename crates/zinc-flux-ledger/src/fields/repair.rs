@@ -57,10 +57,14 @@ impl Repair {
                 repair.adjust_cell(cell, correction);
             }
         });
-        if repair.surplus > 0 {
-            repair.place_surplus(column);
-        } else if repair.surplus < 0 {
-            repair.collect_debt(column);
+        // One round moves less than 2^63 units. Only a remote host's corrupt record needs more.
+        let mut previous_surplus = 0;
+        while ![0, previous_surplus].contains(&repair.surplus) {
+            previous_surplus = repair.surplus;
+            match repair.surplus {
+                1.. => repair.place_surplus(column),
+                _ => repair.collect_debt(column),
+            }
         }
         repair
     }
@@ -157,7 +161,7 @@ fn sum_weights(weights: &[(u32, u64)]) -> u128 {
     weights.iter().map(|&(_, weight)| u128::from(weight)).sum()
 }
 
-/// Returns each cell's non-zero share of `units`, which in a valid log are below 2^63.
+/// Returns each cell's non-zero share of `units`, or of 2^63 - 1 units if they exceed that.
 fn divide_units(units: u128, weights: Vec<(u32, u64)>) -> impl Iterator<Item = (u32, u64)> {
     let units = units.min(i64::MAX as u128) as u64;
     let mut shares = ProportionalShares::new(units, sum_weights(&weights).max(1), units);

@@ -4,6 +4,7 @@
 //! call is idempotent, so that its caller can retry after an unknown outcome.
 
 use super::RegionLeader;
+use crate::input_tags::compute_halt_tag;
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::Event;
 use crate::state::NumberSkip;
@@ -138,6 +139,8 @@ impl RegionLeader {
             .halt_cause
             .is_none()
         {
+            let tag = compute_halt_tag(&self.logged.links[link], direction, cause);
+            self.record.add_input_tag(tag);
             self.append_event(&Event::Halt {
                 link: LinkId(link as u16),
                 direction,

@@ -193,10 +193,15 @@ impl RegionState {
 
     /// Applies entries that the leader has just encoded to its speculative state.
     pub(crate) fn apply_own_entries(&mut self, entries: &[u8]) {
-        let reader = Reader::with_version(entries, self.format_version);
-        if let Err(error) = apply_entries(self, reader, &mut AppliedRecord::default()) {
+        if let Err(error) = self.apply_entry_bytes(entries) {
             panic!("region {} produced an invalid entry: {error}", self.id);
         }
+    }
+
+    /// Applies the encoded `entries` as a part of a record.
+    pub(crate) fn apply_entry_bytes(&mut self, entries: &[u8]) -> Result<(), RecordError> {
+        let reader = Reader::with_version(entries, self.format_version);
+        apply_entries(self, reader, &mut AppliedRecord::default())
     }
 
     /// Cancels the rewindable sources and sinks that no checkpoint has assigned to cells, as a new

@@ -8,7 +8,7 @@ const PARCEL_HEADER_BYTES: usize = 32;
 pub(super) const MADE_OFFER_BYTES: usize = 32;
 pub(super) const MESSAGE_HEADER_BYTES: usize = 256;
 
-pub(super) fn measure_entry(key: &str, value: &[u8]) -> usize {
+pub(crate) fn measure_entry(key: &str, value: &[u8]) -> usize {
     STATE_ENTRY_OVERHEAD_BYTES + key.len() + value.len()
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use buffers::TickBuffers;
 use bytes::Bytes;
+pub(crate) use output::LoggedSend;
 pub use send::SendSummary;
 
 use crate::exchange::TickOutput;

@@ -12,11 +12,34 @@ use crate::halo::HaloEncoder;
 const LINK_OVERHEAD_BYTES: usize = 64;
 
 /// Consecutive sends of the open tick on one link.
-pub(super) struct LoggedSend {
+pub(crate) struct LoggedSend {
     pub link: usize,
     /// The position of their section in the record.
     pub section: Range<usize>,
     pub checksum: u64,
+}
+
+impl LoggedSend {
+    /// Returns the approximate size of a [`TickOutput`] with `sends` and without halos.
+    pub fn estimate_output(sends: &[Self], link_count: usize) -> usize {
+        let lane_bytes: usize = sends.iter().map(|send| send.section.len()).sum();
+        lane_bytes + link_count * LINK_OVERHEAD_BYTES
+    }
+
+    /// Removes the leading `sends` on `link`, sets `lanes` to their sections, and returns its checksum.
+    #[inline]
+    pub fn take_lanes(sends: &mut &[Self], link: usize, record: &[u8], lanes: &mut Vec<u8>) -> u64 {
+        let mut checksum = 0u64;
+        lanes.clear();
+        while let [send, later_sends @ ..] = *sends
+            && send.link == link
+        {
+            checksum = checksum.wrapping_add(send.checksum);
+            lanes.extend_from_slice(&record[send.section.clone()]);
+            *sends = later_sends;
+        }
+        checksum
+    }
 }
 
 impl OpenTick {
@@ -39,17 +62,11 @@ impl OpenTick {
             tick,
         );
         sends.sort_by_key(|send| send.link);
-        let lane_bytes: usize = sends.iter().map(|send| send.section.len()).sum();
-        let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
+        let capacity_bytes = LoggedSend::estimate_output(sends, leader.links.len());
         let mut output = TickOutput::new(leader.logged.tick, spare_output, capacity_bytes);
-        let mut sends = sends.iter().peekable();
+        let mut sends = &sends[..];
         for (index, link) in (0..).zip(&leader.logged.links) {
-            buffer.clear();
-            let mut lane_checksum = 0u64;
-            while let Some(send) = sends.next_if(|send| send.link == index) {
-                lane_checksum = lane_checksum.wrapping_add(send.checksum);
-                buffer.extend_from_slice(&leader.record[send.section.clone()]);
-            }
+            let lane_checksum = LoggedSend::take_lanes(&mut sends, index, &leader.record, buffer);
             let lanes_end = buffer.len();
             encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();

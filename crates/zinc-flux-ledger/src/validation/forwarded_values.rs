@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition};
+use crate::world::RegionSet;
+use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition, RegionId};
 
 /// The number of distinct values of each kind that are retained.
 const MAX_VALUE_COUNT: usize = 64;
@@ -23,6 +24,18 @@ pub(super) struct Values {
     /// The checkpoint mode of each quantity, by the directory's revision.
     pub modes: VecDeque<(u64, Vec<CheckpointMode>)>,
     pub format_version: u8,
+    /// The greatest ID of a region that the world has had, or `None` before it is known.
+    pub max_region: Option<RegionId>,
+}
+
+impl Values {
+    /// Iterates over the definitions and bounds that were forwarded for the quantity at `index`.
+    pub fn list_quantities(
+        &self,
+        index: usize,
+    ) -> impl Iterator<Item = &(QuantityDefinition, u64)> {
+        (self.registries.iter()).filter_map(move |registry| registry.get(index))
+    }
 }
 
 fn push_value<T: PartialEq>(values: &mut VecDeque<T>, value: T) {
@@ -55,8 +68,16 @@ impl ForwardedValues {
         push_value(&mut values.modes, (mode_revision, modes.collect()));
     }
 
-    pub(crate) fn add_quantities(&mut self, registry: &[(QuantityDefinition, u64)]) {
+    /// Permits the quantities of `registry`, which a frame or a view of the cluster holds.
+    pub fn add_quantities(&mut self, registry: &[(QuantityDefinition, u64)]) {
         push_value(&mut Arc::make_mut(&mut self.0).registries, registry.into());
+    }
+
+    /// Limits the receivers of deliveries to the IDs up to the greatest of any given `regions`.
+    pub fn add_regions(&mut self, regions: &RegionSet) {
+        if regions.get_last() > self.0.max_region {
+            Arc::make_mut(&mut self.0).max_region = regions.get_last();
+        }
     }
 
     /// Permits records up to the format `version` that the world has activated.

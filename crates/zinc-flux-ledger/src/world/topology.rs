@@ -38,6 +38,11 @@ impl RegionSet {
         self.0.contains(&region.0)
     }
 
+    /// Returns the greatest ID.
+    pub fn get_last(&self) -> Option<RegionId> {
+        self.0.last().map(|range| RegionId(*range.end()))
+    }
+
     /// Adds `region`.
     pub fn insert(&mut self, region: RegionId) {
         self.0.insert(region.0..=region.0);

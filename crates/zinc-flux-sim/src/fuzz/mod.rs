@@ -7,6 +7,7 @@ mod packets;
 mod salvage;
 mod samples;
 mod stream;
+mod validation;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ pub use packets::{fuzz_message, fuzz_packet};
 pub use salvage::fuzz_salvage;
 use samples::{BLOB_SAMPLES, LEDGER_SAMPLES, LOG_SAMPLE};
 pub use stream::fuzz_stream;
+pub use validation::{RecordSample, fuzz_host_record, run_hosted_world};
 
 /// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
 fn select_sample<'a, T>(samples: &'a [T], input: &'a [u8]) -> (&'a T, &'a [u8]) {

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::tags::{compute_payment_tag, compute_position_tag};
 use crate::codec::write_value;
 use crate::limits::MAX_BALANCE_COUNT;
 use crate::sign::Sign;
@@ -35,6 +36,21 @@ pub(crate) struct PaymentRun {
 }
 
 impl PaymentRun {
+    pub(crate) fn is_applied_by(&self, state: &RegionState) -> bool {
+        state.deliveries.has_applied(self.stream, self.position)
+    }
+
+    /// Returns the [input tag](crate::input_tags) of the run.
+    pub(crate) fn compute_tag(&self) -> u64 {
+        let tags = self.payments.iter().map(|payment| {
+            compute_payment_tag([payment.from_account, payment.to_account], &payment.amounts)
+        });
+        tags.fold(
+            compute_position_tag(self.stream, self.position),
+            u64::wrapping_add,
+        )
+    }
+
     /// Iterates over the elements of `AppliedRecord::notices`, given the feed's last sequence number.
     pub(in crate::state) fn list_notices(
         &self,
