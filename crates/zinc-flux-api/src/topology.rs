@@ -158,6 +158,24 @@ pub struct InheritedAccess {
     pub request_results: crate::StateValue,
 }
 
+/// What an archiver needs to know of a running world besides its regions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchivedWorld {
+    /// The world's UUID.
+    pub id: String,
+    /// The worlds from which salvages have led to it, oldest first.
+    pub ancestor_ids: Vec<String>,
+    /// The checksum of the input from which it was created.
+    pub input_checksum: u64,
+    /// The tokens.
+    pub tokens: Vec<InheritedToken>,
+    /// The names of the quantities, in order of ID.
+    pub quantities: Vec<String>,
+    /// The HTTP URL of each node, by node ID.
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub node_urls: std::collections::BTreeMap<u32, String>,
+}
+
 /// A token without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

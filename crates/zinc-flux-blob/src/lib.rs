@@ -5,9 +5,11 @@
 //! readable for as long as a handle exists.
 
 mod blob;
+mod chunks;
 mod id;
 mod snapshot;
 
 pub use blob::{Blob, BlobError, BlobSource, MAX_BLOB_BYTES};
+pub use chunks::split_into_chunks;
 pub use id::{BlobId, BlobReference};
 pub use snapshot::{Manifest, ManifestError, Snapshot};

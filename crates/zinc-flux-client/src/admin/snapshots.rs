@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use reqwest::Method;
+use zinc_flux_api::ArchivedWorld;
+use zinc_flux_blob::BlobReference;
 
 use crate::transport::{ApiRequest, LONG_ATTEMPT_TIMEOUT};
 use crate::{Client, ClientError};
@@ -22,6 +24,41 @@ impl Client {
             .transport
             .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT)))
         .await
+    }
+
+    /// Returns the chunks of the snapshot of `region` at `epoch` that precede its blobs.
+    pub async fn list_cut_chunks(
+        &self,
+        region: u32,
+        epoch: u64,
+    ) -> Result<Vec<BlobReference>, ClientError> {
+        let request = ApiRequest::for_region(Method::GET, region, &format!("cuts/{epoch}/chunks"));
+        let body = self
+            .transport
+            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await?;
+        BlobReference::decode_list(&body)
+            .ok_or_else(|| ClientError::MalformedResponse("a chunk is incomplete".to_owned()))
+    }
+
+    /// Returns the world's origin, members and token hashes. The read is linearizable.
+    pub async fn get_archived_world(&self) -> Result<ArchivedWorld, ClientError> {
+        (self
+            .transport
+            .fetch_json(ApiRequest::new(Method::GET, "/v1/archive/world")))
+        .await
+    }
+
+    /// Returns the ID of the world that has answered last. It changes only to a successor from a salvage.
+    pub fn get_pinned_world_id(&self) -> Option<String> {
+        Some(
+            self.transport
+                .world_pin
+                .get_value()?
+                .to_str()
+                .ok()?
+                .to_owned(),
+        )
     }
 
     /// Like [`create_region`](Self::create_region), from the manifest of a snapshot. If the result is not

@@ -154,6 +154,8 @@ pub enum ControlRequest {
     GetUpgradeStatus,
     /// Activates the latest format that any member supports, if all do. Returns `Done`.
     FinalizeUpgrade,
+    /// Returns `InputChecksum`.
+    GetInputChecksum,
 }
 
 /// Anything that the control plane serves.
@@ -188,6 +190,7 @@ impl ControlRequest {
             self,
             Self::GetCreationProgress
                 | Self::GetWorldDefinition
+                | Self::GetInputChecksum
                 | Self::ChangeTopology { .. }
                 | Self::AwaitTopologyChange(_)
                 | Self::GetTopology
@@ -293,6 +296,8 @@ pub enum ControlResponse {
     Revision(LogId),
     /// The versions of the members.
     Upgrade(UpgradeStatus),
+    /// The `input_checksum` of the plan from which the world was created.
+    InputChecksum(u64),
 }
 
 /// The state of a world's creation.

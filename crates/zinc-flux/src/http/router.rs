@@ -114,6 +114,8 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(world::add_quantity))
         .routes(routes!(world::set_checkpoint_mode))
         .routes(routes!(audits::read_cut_snapshot))
+        .routes(routes!(audits::list_cut_chunks))
+        .routes(routes!(world::get_archived_world))
         .routes(routes!(admin::set_node_state))
         .routes(routes!(upgrade::check_restart))
         .routes(routes!(upgrade::plan_restart))

@@ -436,6 +436,13 @@ impl DirectoryLeader {
             Public(ControlRequest::GetWorldDefinition) => {
                 ControlResponse::WorldDefinition(Arc::new(state.build_definition()?))
             }
+            Public(ControlRequest::GetInputChecksum) => {
+                let plan = state
+                    .plan
+                    .as_ref()
+                    .ok_or_else(|| ControlError::Unavailable("no world exists".into()))?;
+                ControlResponse::InputChecksum(plan.input_checksum)
+            }
             Public(ControlRequest::ListAudits { max_count }) => {
                 let first_index = state.audits.len().saturating_sub(*max_count as usize);
                 ControlResponse::Audits(state.audits.range(first_index..).cloned().collect())

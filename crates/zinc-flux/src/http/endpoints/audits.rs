@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 use zinc_flux_api::{
     Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
 };
+use zinc_flux_blob::{Manifest, split_into_chunks};
 use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
@@ -132,6 +133,52 @@ pub async fn read_cut_snapshot(
         Body::from_stream(stream::iter([Ok(first_part)]).chain(later_parts))
     };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body))
+}
+
+/// Lists the content-defined chunks of the region's snapshot up to its first blob, so that an archiver
+/// downloads only those that it lacks. Each is 16 bytes of its BLAKE3 hash and a little-endian 32-bit size.
+#[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}/chunks",
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn list_cut_chunks(
+    Extension(session): Extension<Session>,
+    Path((region, epoch)): Path<(u32, u64)>,
+) -> ApiResult<impl IntoResponse> {
+    let mut part = read_snapshot_part(&session, region, epoch, 0..usize::MAX).await?;
+    let end =
+        Manifest::measure_encoding(&part).map_or(usize::MAX, |size_bytes| size_bytes as usize);
+    let _permit = (part.len() >= MAX_SNAPSHOT_PART_BYTES)
+        .then(|| session.server.streams.reserve_amount(1))
+        .transpose()?;
+    part.truncate(end);
+    let (mut offset, mut buffers) = (0, Default::default());
+    loop {
+        offset += part.len();
+        let is_last = part.len() < MAX_SNAPSHOT_PART_BYTES || offset == end;
+        let task = tokio::task::spawn_blocking(move || append_chunks(buffers, &part, is_last));
+        buffers = task.await.expect("chunking does not panic");
+        if is_last {
+            return Ok(([(CONTENT_TYPE, "application/octet-stream")], buffers.0));
+        }
+        part = read_snapshot_part(&session, region, epoch, offset..end).await?;
+    }
+}
+
+/// Encodes the chunks of `input` and `part`. The last one stays in `input` if further parts may extend it.
+fn append_chunks(
+    (mut output, mut input): (Vec<u8>, Vec<u8>),
+    part: &[u8],
+    is_last: bool,
+) -> (Vec<u8>, Vec<u8>) {
+    input.extend_from_slice(part);
+    let mut byte_count = 0;
+    for (chunk, contents) in split_into_chunks(&input) {
+        if is_last || byte_count + contents.len() < input.len() {
+            byte_count += contents.len();
+            chunk.encode(&mut output);
+        }
+    }
+    input.drain(..byte_count);
+    (output, input)
 }
 
 /// Returns the first bytes of `range`.

@@ -7,8 +7,8 @@ use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    CheckpointModeRequest, CreationProgress, InheritedAccess, NodeState, Quantity,
-    QuantityProgress, RestorePlan, World, WorldPlan,
+    ArchivedWorld, CheckpointModeRequest, CreationProgress, InheritedAccess, InheritedToken,
+    NodeState, Quantity, QuantityProgress, RestorePlan, World, WorldPlan,
 };
 use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSummary};
 use zinc_flux_ledger::world::WorldDefinition;
@@ -67,6 +67,44 @@ pub async fn get_definition(
         .await?;
     expect_response!(ControlResponse::WorldDefinition(definition) = response);
     Ok(Json(definition))
+}
+
+/// Returns the world's origin, members and token hashes, for an archiver. The read is linearizable.
+#[utoipa::path(get, path = "/v1/archive/world", responses((status = OK, body = ArchivedWorld)))]
+pub async fn get_archived_world(
+    Extension(mut session): Extension<Session>,
+) -> JsonResult<ArchivedWorld> {
+    session.refresh_view().await?;
+    let (view, config) = (&session.view, session.server.node.get_config());
+    let world = (view.world.as_ref().filter(|world| world.is_running))
+        .ok_or_else(|| ApiError::from_unavailable("the world's creation is not complete"))?;
+    let response = session
+        .call_control(ControlRequest::GetInputChecksum)
+        .await?;
+    expect_response!(ControlResponse::InputChecksum(input_checksum) = response);
+    let tokens = view.tokens.iter().map(|token| InheritedToken {
+        name: token.name.clone(),
+        secret_hash: token.secret_hash,
+        scopes: token.scopes.clone(),
+    });
+    Ok(Json(ArchivedWorld {
+        id: config.world_id.to_string(),
+        ancestor_ids: config
+            .ancestor_ids
+            .iter()
+            .map(ToString::to_string)
+            .collect(),
+        input_checksum,
+        tokens: tokens.collect(),
+        quantities: world
+            .quantities
+            .iter()
+            .map(|quantity| quantity.name.clone())
+            .collect(),
+        node_urls: (view.iter_members())
+            .map(|(node, member)| (node.0, member.descriptor.http_url.clone()))
+            .collect(),
+    }))
 }
 
 /// Begins or resumes the creation of the world.
