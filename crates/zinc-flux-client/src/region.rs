@@ -25,9 +25,9 @@ use crate::window::Window;
 const SILENCE_MULTIPLE: u32 = 3;
 /// The permitted silence doubles after this many nodes have been tried in vain.
 const FAILURES_PER_DOUBLING: u32 = 3;
-/// Until a silent region answers, each further node gets only this many of its earlier commands, so
-/// that a pause of a busy leader does not double its load.
-const MAX_PROBE_COUNT: usize = 64;
+/// Until a silent region answers, each further node gets its earlier commands only up to this size,
+/// so that a slow leader does not receive them all again.
+const MAX_PROBE_BYTES: usize = 2 << 10;
 const MAX_SCAN_LENGTH: usize = 4096;
 /// The delay after a refusal that states none.
 const DEFAULT_REFUSAL_DELAY: Duration = Duration::from_millis(25);
@@ -76,8 +76,8 @@ pub(crate) struct Region {
     has_target_failed: bool,
     /// The commands that may have no attempt at `target`.
     straggler_ids: Range<u64>,
-    /// The number of commands repeated since the last failure.
-    probe_count: usize,
+    /// The size of the commands repeated since the last failure.
+    probe_bytes: usize,
     /// The time of the latest result from a node other than `target`.
     indirect_result_time: Option<Instant>,
     not_admitted_time: Option<Instant>,
@@ -98,7 +98,7 @@ impl Region {
             failure_count: 0,
             has_target_failed: false,
             straggler_ids: 0..0,
-            probe_count: 0,
+            probe_bytes: 0,
             indirect_result_time: None,
             not_admitted_time: None,
         }
@@ -282,14 +282,16 @@ impl Region {
     pub fn change_target(&mut self, now: Instant, pool: &mut Pool, routes: &mut Routes) {
         routes.record_failure(&self.target, Some(self.id));
         for _ in 0..FAILURES_PER_DOUBLING {
-            self.target = routes.choose_alternative(self.id, &self.target, self.failure_count);
+            let is_suspected = |url: &NodeUrl| pool.is_suspected(now, url);
+            self.target =
+                routes.choose_alternative(self.id, &self.target, self.failure_count, is_suspected);
             self.failure_count += 1;
             if !pool.is_suspected(now, &self.target) {
                 break;
             }
         }
         self.silence_start = (!self.sent_commands.is_empty()).then_some(now);
-        (self.straggler_ids, self.probe_count) = (0..self.sent_commands.get_next_id(), 0);
+        (self.straggler_ids, self.probe_bytes) = (0..self.sent_commands.get_next_id(), 0);
         self.has_target_failed = false;
     }
 
@@ -324,14 +326,14 @@ impl Region {
             }
             let must_wait = match self.failure_count {
                 0 => attempts.iter().any(|attempt| is_recent(attempt.1)),
-                _ => self.probe_count >= MAX_PROBE_COUNT,
+                _ => self.probe_bytes >= MAX_PROBE_BYTES,
             };
             if must_wait {
                 return;
             }
             let stream_id = pool.send_command(now, &self.target, id, command);
             attempts.push((stream_id, now));
-            self.probe_count += 1;
+            self.probe_bytes += command.command.message.len();
         }
         self.straggler_ids = 0..0;
     }

@@ -18,6 +18,8 @@ use crate::ClientError;
 /// The least time for which a leader is avoided after it failed to answer. Its other regions keep
 /// their routes, because a timeout may be due to the region and not to the node.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(2);
+/// Beyond this many failures, a region's replicas may be outdated even though they answer pings.
+const MAX_REPLICA_FAILURE_COUNT: u32 = 12;
 
 /// The validated base URL of a node, without a trailing slash.
 pub(crate) type NodeUrl = Arc<str>;
@@ -98,16 +100,26 @@ impl Routes {
 
     /// Returns the node to try for `region` after the one at `failed_url` and `failure_count`
     /// earlier ones. The replicas come first, in turn, because they learn of a new leader first
-    /// and a majority of them is on its side of any partition.
+    /// and a majority of them is on its side of any partition. Any other node needs a new connection
+    /// and relays, so it gets a turn only if they are all suspected or have failed for long.
     pub fn choose_alternative(
         &self,
         region: u32,
         failed_url: &NodeUrl,
         failure_count: u32,
+        mut is_suspected: impl FnMut(&NodeUrl) -> bool,
     ) -> NodeUrl {
         let replicas = (self.replicas.get(&region)).map_or(&[][..], Vec::as_slice);
         let turn = failure_count as usize % (replicas.len() + 1);
-        if replicas.len() > 1 && turn < replicas.len() {
+        let mut has_live_replica = || {
+            replicas
+                .iter()
+                .any(|url| url != failed_url && !is_suspected(url))
+        };
+        if replicas.len() > 1
+            && (turn < replicas.len()
+                || (failure_count < MAX_REPLICA_FAILURE_COUNT && has_live_replica()))
+        {
             let index = replicas.iter().position(|url| url == failed_url);
             return replicas[index.map_or(turn, |index| index + 1) % replicas.len()].clone();
         }
@@ -206,6 +218,23 @@ mod tests {
             "http://[::1]:1",
         ] {
             assert!(parse_node_url(url).is_ok(), "{url}");
+        }
+    }
+
+    #[test]
+    fn tries_other_nodes_only_if_the_replicas_are_suspected_or_have_failed_for_long() {
+        let urls = ["a", "b", "c", "d"].map(|host| format!("https://{host}.invalid"));
+        let node_urls = serde_json::json!({"0": urls[0], "1": urls[1], "2": urls[2]});
+        let table =
+            serde_json::json!({"node_urls": node_urls, "leaders": [0], "replicas": [[0, 1, 2]]});
+        let mut routes = Routes::new(&urls[3..]).unwrap();
+        routes.apply_table(&serde_json::from_value(table).unwrap());
+        let leader = routes.select_node(Some(0));
+        for (is_suspected, expected_count) in [(true, 3), (false, 15)] {
+            let first_count = (0..100).find(|&failure_count| {
+                *routes.choose_alternative(0, &leader, failure_count, |_| is_suspected) == urls[3]
+            });
+            assert_eq!(first_count, Some(expected_count));
         }
     }
 

@@ -38,9 +38,11 @@ from .models import CommandResult, Problem
 _SILENCE_MULTIPLE = 3
 # The permitted silence doubles after this many nodes have been tried in vain.
 _FAILURES_PER_DOUBLING = 3
-# Until a silent region answers, each further node gets only this many of its earlier commands, so
-# that a pause of a busy leader does not double its load.
-_MAX_PROBE_COUNT = 64
+# Until a silent region answers, each further node gets its earlier commands only up to this size,
+# so that a slow leader does not receive them all again.
+_MAX_PROBE_BYTES = 2 << 10
+# Beyond this many failures, a region's replicas may be outdated even though they answer pings.
+_MAX_REPLICA_FAILURE_COUNT = 12
 _MAX_SCAN_LENGTH = 4096
 # The delay after a refusal that states none.
 _DEFAULT_REFUSAL_DELAY_S = 0.025
@@ -110,7 +112,7 @@ class _Region:
     # The time of the latest result from a node other than `target`.
     indirect_result_time: float = -math.inf
     # The number of commands repeated since the last failure.
-    probe_count: int = 0
+    probe_bytes: int = 0
 
     def is_idle(self) -> bool:
         return not (self.has_open_attempts() or self.has_queued_commands())
@@ -432,7 +434,11 @@ class Dispatcher:
         replicas = self._replica_urls.get(region.id, [])
         for _ in range(_FAILURES_PER_DOUBLING):
             url, turn = region.target.url, region.failure_count % (len(replicas) + 1)
-            if len(replicas) > 1 and turn < len(replicas):
+            # Any other node needs a new connection and relays.
+            prefers_replica = region.failure_count < _MAX_REPLICA_FAILURE_COUNT and any(
+                other != url and not self._get_connection(other).is_suspected for other in replicas
+            )
+            if len(replicas) > 1 and (turn < len(replicas) or prefers_replica):
                 index = replicas.index(url) + 1 if url in replicas else turn
                 url = replicas[index % len(replicas)]
             else:
@@ -441,7 +447,7 @@ class Dispatcher:
             region.failure_count += 1
             if not region.target.is_suspected:
                 break
-        region.silence_start, region.probe_count = now, 0
+        region.silence_start, region.probe_bytes = now, 0
         region.stragglers = region.list_stragglers()
         self._refresh_routes()
 
@@ -480,9 +486,9 @@ class Dispatcher:
             urls = command.urls
             if urls and region.target.url not in urls and now < command.retry_deadline:
                 is_recent = now - command.send_time < MIN_SILENCE_S
-                if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:
+                if region.probe_bytes >= _MAX_PROBE_BYTES if region.failure_count else is_recent:
                     return
-                region.probe_count += 1
+                region.probe_bytes += len(command.message)
                 command.record_error(
                     urls[-1], TimeoutError("the node is silent"), is_read=self.has_reads
                 )
