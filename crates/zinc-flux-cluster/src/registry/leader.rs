@@ -212,7 +212,7 @@ impl ShardLeader {
 
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
         if let Some(scan) = &mut self.scan {
-            scan.handle_response(context.now.monotonic, id, result);
+            scan.handle_response(context, id, result);
         }
     }
 

@@ -113,7 +113,7 @@ impl Scan {
                 PAGE_TIMEOUT,
             ));
         }
-        // Consecutive regions mostly share a leader, so requests that leave together share packets.
+        // The queue is in order of leader, so requests that leave together share packets and syncs.
         let (min_count, max_count) = PAGE_COUNT_RANGE;
         let max_pending_count = (PENDING_ACCOUNT_COUNT / self.recent_page_length.max(1))
             .clamp(min_count, max_count)
@@ -137,7 +137,7 @@ impl Scan {
         }
     }
 
-    fn handle_region_list(&mut self, now: Duration, result: RequestResult) {
+    fn handle_region_list(&mut self, context: &Context, result: RequestResult) {
         if let Ok(Response::Control(ControlResponse::Peer(PeerResponse::Regions(regions)))) = result
         {
             self.has_regions = true;
@@ -146,6 +146,8 @@ impl Scan {
                     .iter()
                     .map(|region| (region, self.request.first_account)),
             );
+            (self.queued_pages.make_contiguous())
+                .sort_by_cached_key(|&(region, _)| context.routes.get_target(get_group_id(region)));
             // Shards that scan at once would otherwise all wait for the same few nodes.
             let ListRequest {
                 reset, shard_count, ..
@@ -154,13 +156,13 @@ impl Scan {
                 / shard_count.max(reset.shard.0 + 1) as usize;
             self.queued_pages.rotate_left(offset);
         } else {
-            self.retry_time = Some(now + RETRY_DELAY);
+            self.retry_time = Some(context.now.monotonic + RETRY_DELAY);
         }
     }
 
-    pub fn handle_response(&mut self, now: Duration, id: RequestId, result: RequestResult) {
+    pub fn handle_response(&mut self, context: &Context, id: RequestId, result: RequestResult) {
         if (self.regions_request.take_if(|pending_id| *pending_id == id)).is_some() {
-            return self.handle_region_list(now, result);
+            return self.handle_region_list(context, result);
         }
         let Some(page @ (region, _)) = self.pending_pages.remove(&id) else {
             return;
@@ -183,7 +185,8 @@ impl Scan {
         let Ok(Response::Region(RegionResponse::KnownAccounts(accounts, marker))) = result else {
             self.silent_regions.insert(region);
             self.failed_pages.push(page);
-            self.retry_time.get_or_insert(now + RETRY_DELAY);
+            self.retry_time
+                .get_or_insert(context.now.monotonic + RETRY_DELAY);
             return;
         };
         self.silent_regions.remove(&region);

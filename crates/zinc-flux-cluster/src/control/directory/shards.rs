@@ -71,6 +71,7 @@ pub(super) fn place_shards(
 }
 
 /// Moves one shard that `is_movable` to a usable set without a shard, if it shares its own set.
+/// A shard that is reading the regions stays, because its next leader would begin again.
 pub(super) fn plan_shard_move(
     view: &ClusterView,
     observations: &Observations,
@@ -81,7 +82,10 @@ pub(super) fn plan_shard_move(
         (shards.filter(|shard| is_same_node_set(&shard.nodes, nodes))).count()
     };
     let (shard, _) = view.iter_shards().find(|(shard, placement)| {
-        placement.is_created
+        let report = observations.get_group_report(shard.get_group());
+        let status = report.and_then(|report| report.shard_status.as_ref());
+        status.is_some_and(|status| status.is_complete)
+            && placement.is_created
             && count_shards(&placement.nodes) > 1
             && is_movable(shard.get_group(), &placement.nodes)
     })?;
