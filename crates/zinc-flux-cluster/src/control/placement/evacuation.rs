@@ -2,6 +2,7 @@
 //!
 //! A commit needs the leader and one follower. One slow node in a replica set therefore only loses
 //! its leaderships, which copies nothing. A second one is replaced.
+//! A region with slow ticks and without commands stays, because nobody waits for its commits.
 //! Invariant: no new leader is overloaded, unless the slow node was nearly as busy.
 
 use std::collections::BTreeMap;
@@ -11,6 +12,9 @@ use zinc_flux_replication::{GroupId, NodeId};
 use super::balance::{HIGH_LOAD, MIN_RELATIVE_GAP};
 use super::{Planner, rotate_to_leader};
 use crate::message::ReplicaNodes;
+
+/// The load of one command per second.
+const MIN_COMMAND_LOAD: f64 = 5e-6;
 
 impl Planner<'_> {
     /// Makes balancing give `node` no region to lead. Repairs may still use it.
@@ -35,7 +39,10 @@ impl Planner<'_> {
             .collect();
         let mut regions = Vec::from_iter((0..self.regions.len()).filter(|&region| {
             let nodes = self.get_region_nodes(region);
-            nodes.iter().any(|node| max_loads.contains_key(node)) && self.can_move_urgently(region)
+            nodes.iter().any(|node| max_loads.contains_key(node))
+                && self.can_move_urgently(region)
+                && (self.is_fast(region)
+                    || self.region_loads[region].command_load >= MIN_COMMAND_LOAD)
         }));
         regions.sort_by_key(|&region| !self.is_fast(region));
         let mut remaining_count = if may_copy { max_move_count } else { 0 };

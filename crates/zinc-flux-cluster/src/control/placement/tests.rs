@@ -21,6 +21,8 @@ struct Scenario {
     state_bytes: u64,
     dead_nodes: Vec<NodeId>,
     slow_nodes: Vec<NodeId>,
+    /// The load of every region's commands.
+    command_load: f64,
 }
 
 impl Scenario {
@@ -38,6 +40,7 @@ impl Scenario {
             state_bytes: 200_000,
             dead_nodes: Vec::new(),
             slow_nodes: Vec::new(),
+            command_load: 1e-5,
         };
         for node in 0..node_count {
             scenario.add_node(node, node / nodes_per_machine, node / nodes_per_rack);
@@ -93,7 +96,7 @@ impl Scenario {
             RegionLoad {
                 leader: (live_nodes.len() == REPLICA_COUNT && !region.is_pinned)
                     .then(|| region.nodes[0]),
-                command_load: 0.0,
+                command_load: self.command_load,
                 is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
                 demand: Demand::for_region(
                     period,

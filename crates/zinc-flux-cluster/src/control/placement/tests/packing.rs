@@ -310,6 +310,24 @@ fn slow_nodes_do_not_make_their_sets_move() {
 }
 
 #[test]
+fn slow_regions_without_commands_stay_on_slow_nodes() {
+    let mut scenario = Scenario::for_new_torus(72, 3);
+    scenario.command_load = 0.0;
+    scenario.slow_nodes = scenario
+        .count_led_regions(false)
+        .into_keys()
+        .step_by(5)
+        .collect();
+    let old_regions = scenario.view.regions.clone();
+    assert!(scenario.run_round() > 0);
+    let regions = old_regions.values().zip(scenario.view.regions.values());
+    for ((old, new), &period) in regions.zip(&scenario.periods) {
+        let must_move = period == FAST_PERIOD && scenario.slow_nodes.contains(&old.nodes[0]);
+        assert_eq!(old.nodes[0] != new.nodes[0], must_move);
+    }
+}
+
+#[test]
 fn replaces_all_slow_nodes_of_a_set_but_one() {
     for slow_count in 1..=3 {
         let mut scenario = Scenario::for_new_torus(72, 3);
