@@ -221,6 +221,10 @@ impl Observations {
     }
 
     /// Returns whether the latest process of `node` has announced its shutdown.
+    pub fn get_boot_id(&self, node: NodeId) -> Option<u64> {
+        Some(self.nodes.get(&node)?.report.boot_id)
+    }
+
     pub fn is_stopping(&self, node: NodeId) -> bool {
         (self.restart_histories.get(&node)).is_some_and(RestartHistory::is_stopping)
     }

@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::directives::MoveTracker;
+use super::false_alarms::FalseAlarms;
 use super::topology::is_usable;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::partner_silence::RESTART_TIMEOUT;
@@ -17,7 +18,7 @@ use crate::control::placement::{
 };
 use crate::message::{ClusterView, MemberState, ShardId};
 
-/// The silence after which the replicas of a node are replaced, unless one of the next three applies.
+/// The silence after which the replicas of a node are replaced, unless it is stopping or large, or the cluster is overloaded.
 const MIN_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The replacement of a node waits for as long as copying its state at this rate would take, because
 /// it may restart meanwhile.
@@ -44,6 +45,9 @@ pub(super) struct Healer {
     return_time: Duration,
     /// The time in which the replicas of each node can be copied.
     copy_durations: FxHashMap<NodeId, Duration>,
+    false_alarms: FalseAlarms,
+    /// The least silence that shows a loss while the cluster is overloaded, and otherwise zero.
+    overload_timeout: Duration,
 }
 
 impl Healer {
@@ -54,6 +58,8 @@ impl Healer {
             live_node_count: 0,
             return_time: now,
             copy_durations: FxHashMap::default(),
+            false_alarms: FalseAlarms::default(),
+            overload_timeout: Duration::ZERO,
         }
     }
 
@@ -67,6 +73,14 @@ impl Healer {
         if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
             self.return_time = now;
         }
+        for (node, _) in view.iter_members() {
+            if let Some(boot_id) = observations.get_boot_id(node) {
+                let silence = self.get_silence(observations, node);
+                self.false_alarms
+                    .record_silence(now, node, boot_id, silence);
+            }
+        }
+        self.overload_timeout = self.false_alarms.compute_timeout(now, view);
     }
 
     /// Takes the sizes of the regions. `region_loads` is in order of region ID.
@@ -92,7 +106,9 @@ impl Healer {
             MIN_REPLACEMENT_TIMEOUT
         };
         self.get_silence(observations, node)
-            >= copy_duration.clamp(min_timeout, MAX_REPLACEMENT_TIMEOUT)
+            >= copy_duration
+                .max(self.overload_timeout)
+                .clamp(min_timeout, MAX_REPLACEMENT_TIMEOUT)
     }
 
     /// Returns whether every live node has had the time to report.

@@ -8,6 +8,7 @@
 mod audit;
 mod balancing;
 mod directives;
+mod false_alarms;
 mod healing;
 mod holders;
 mod host_assigner;

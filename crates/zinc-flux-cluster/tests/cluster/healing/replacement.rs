@@ -126,3 +126,34 @@ fn a_node_that_has_run_for_10_s_after_a_crash_loop_is_the_last_substitute() {
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
 }
+
+#[test]
+fn recurring_pauses_of_many_machines_delay_replacement_until_they_end() {
+    let mut cluster = start_world(12, 24);
+    let directory_nodes = cluster
+        .get_core(0)
+        .get_cluster_view()
+        .directory_nodes
+        .clone();
+    let nodes = Vec::from_iter((0..12).filter(|&node| !directory_nodes.contains(&NodeId(node))));
+    let pause_node = |cluster: &mut TestCluster, node: u32, duration_s| {
+        cluster.nodes[node as usize].stall_ms = 100;
+        cluster.run_for(Duration::from_secs(duration_s));
+        cluster.nodes[node as usize].stall_ms = 0;
+    };
+    let has_replicas = |cluster: &mut TestCluster, node| {
+        let mut regions = cluster.get_core(0).get_cluster_view().regions.values();
+        regions.any(|region| region.nodes.contains(&NodeId(node)))
+    };
+    for &node in &nodes[..3] {
+        pause_node(&mut cluster, node, 4);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    pause_node(&mut cluster, nodes[8], 5);
+    assert!(has_replicas(&mut cluster, nodes[8]));
+
+    cluster.run_for(Duration::from_secs(35));
+    assert!(has_replicas(&mut cluster, nodes[7]));
+    pause_node(&mut cluster, nodes[7], 5);
+    assert!(!has_replicas(&mut cluster, nodes[7]));
+}
