@@ -1,0 +1,8 @@
+/** A client for Zinc Flux. It retries each command with one key, so it takes effect at most once. */
+
+export * from "./client.js";
+export * from "./errors.js";
+export { generateCommandKey } from "./keys.js";
+export * from "./models.js";
+export type * from "./operations.js";
+export type { ClientOptions } from "./settings.js";

@@ -1,0 +1,31 @@
+/** Installs the packed tarball, and compiles and runs the manual's examples with it. */
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { PACKAGE_DIRECTORY, readManualExamples, runProgram, startWorld } from "./cluster.js";
+
+test("the manual's examples run with the packed tarball", async (context) => {
+  const { sandbox } = await startWorld(context, 1);
+  const options = { cwd: sandbox.directory };
+  const packArguments = ["pack", "--silent", "--pack-destination", sandbox.directory];
+  const tarball = await runProgram("npm", packArguments, { cwd: PACKAGE_DIRECTORY });
+  writeFileSync(join(sandbox.directory, "package.json"), '{"type": "module"}');
+  await runProgram("npm", ["install", "--offline", `./${tarball.stdout.trim()}`], options);
+
+  writeFileSync(
+    join(sandbox.directory, "main.ts"),
+    readManualExamples("typescript.md", "ts").join(""),
+  );
+  const modules = join(PACKAGE_DIRECTORY, "node_modules");
+  const flags = "--strict --target es2023 --module nodenext --types node --typeRoots".split(" ");
+  await runProgram(
+    join(modules, ".bin/tsc"),
+    [...flags, join(modules, "@types"), "main.ts"],
+    options,
+  );
+  // The program ends by itself, without `close`.
+  const { stdout } = await runProgram(process.execPath, ["main.js"], options);
+  assert.equal(stdout, readManualExamples("typescript.md", "text").join(""));
+});
