@@ -142,11 +142,19 @@ pub enum Scope {
     SourceSink,
     /// Changes to the cluster, backups and tokens.
     Admin,
+    /// Sessions of remote hosts, which run regions and can make every request of the host API.
+    Host,
 }
 
 impl Scope {
     /// Every scope.
-    pub const ALL: [Self; 4] = [Self::Read, Self::Command, Self::SourceSink, Self::Admin];
+    pub const ALL: [Self; 5] = [
+        Self::Read,
+        Self::Command,
+        Self::SourceSink,
+        Self::Admin,
+        Self::Host,
+    ];
 
     /// Returns the name that JSON uses.
     pub fn as_str(self) -> &'static str {
@@ -155,6 +163,7 @@ impl Scope {
             Self::Command => "command",
             Self::SourceSink => "source_sink",
             Self::Admin => "admin",
+            Self::Host => "host",
         }
     }
 }

@@ -20,6 +20,21 @@ pub struct ClusterFile {
     pub world_id: Option<String>,
     /// The nodes.
     pub nodes: Vec<ClusterNode>,
+    /// The remote hosts that `up` started.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<ClusterHost>,
+}
+
+/// One remote host in a [`ClusterFile`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterHost {
+    /// The name that `status` shows.
+    pub name: String,
+    /// The ID of the host's latest process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    /// The program and arguments that restart the host.
+    pub command: Vec<String>,
 }
 
 /// One node in a [`ClusterFile`].

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use zinc_flux::TickRate;
+use zinc_flux::{SeedPeer, TickRate};
 use zinc_flux_api::Scope;
 
+pub const DEFAULT_PEER_PORT: u16 = 7400;
+pub const DEFAULT_HTTP_PORT: u16 = 7401;
 const DEFAULT_DATA_DIRECTORY: &str = "zinc-flux-data";
 const DEFAULT_CLUSTER_FILE: &str = "zinc-flux-data/cluster.json";
 
@@ -30,6 +32,8 @@ pub enum Command {
     Up(UpArguments),
     /// Write the configurations and certificates of a cluster on several machines
     Configure(ConfigureArguments),
+    /// Write the secrets from which `node configure` derives the files of any node, for containers
+    Credentials(CredentialsArguments),
     /// Create a world on running nodes
     Init(InitArguments),
     /// Show nodes, regions, throttled links and the cause of anything blocked
@@ -61,6 +65,9 @@ pub enum Command {
     /// Run, add, drain and remove nodes
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Run a remote host
+    #[command(subcommand)]
+    Host(HostCommand),
     /// Show the nodes' versions, and activate the format of a new release
     Upgrade(Connected<UpgradeCommand>),
     /// List, add, remove, move, change and recover regions
@@ -133,6 +140,9 @@ pub struct UpArguments {
     /// The number of nodes of a new cluster: 1, or at least 3 [default: 5]
     #[arg(long, value_name = "N", value_parser = parse_node_count)]
     pub nodes: Option<u32>,
+    /// Make the nodes storage nodes, and run the physics in N remote hosts. With 0, connect your own
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1000))]
+    pub hosts: Option<u32>,
     /// The directory of the cluster's data, configurations and logs
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
     pub data_dir: PathBuf,
@@ -165,8 +175,92 @@ pub struct ConfigureArguments {
     /// The parent of each node's data directory, on its host
     #[arg(long, value_name = "DIR", default_value = "/var/lib/zinc-flux")]
     pub data_dir: PathBuf,
+    /// Where the physics runs
+    #[arg(long, value_enum, default_value = "embedded")]
+    pub role: Role,
     #[command(flatten)]
     pub ports: PortArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Role {
+    /// In each node's process
+    Embedded,
+    /// In remote hosts
+    Storage,
+}
+
+impl From<Role> for zinc_flux::NodeRole {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Embedded => Self::Embedded,
+            Role::Storage => Self::Storage,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct CredentialsArguments {
+    /// The directory to create
+    pub directory: PathBuf,
+    /// The nodes that cluster.json lists, with the addresses of their HTTPS APIs
+    #[arg(required = true, value_name = "ID=HOST:PORT", value_delimiter = ',')]
+    pub nodes: Vec<SeedPeer>,
+}
+
+#[derive(Args)]
+pub struct ConfigureNodeArguments {
+    /// The directory for node.toml and the PEM files
+    pub directory: PathBuf,
+    /// The output of `zinc-flux credentials`. Its cluster.json is not needed
+    #[arg(long, value_name = "DIR", env = "ZINC_FLUX_NODE_CREDENTIALS")]
+    pub credentials: PathBuf,
+    /// The node's ID
+    #[arg(long, env = "ZINC_FLUX_NODE_ID")]
+    pub id: u32,
+    /// The DNS name or IP address at which others reach the node
+    #[arg(long, env = "ZINC_FLUX_NODE_HOST")]
+    pub host: String,
+    /// The peer addresses of the same nodes for every node, usually three
+    #[arg(
+        long,
+        required = true,
+        value_name = "ID=HOST:PORT",
+        value_delimiter = ',',
+        env = "ZINC_FLUX_NODE_SEEDS"
+    )]
+    pub seeds: Vec<SeedPeer>,
+    /// Where the physics runs
+    #[arg(
+        long,
+        value_enum,
+        default_value = "embedded",
+        env = "ZINC_FLUX_NODE_ROLE"
+    )]
+    pub role: Role,
+    /// The node's smallest failure domain [default: --host]
+    #[arg(long, env = "ZINC_FLUX_NODE_MACHINE")]
+    pub machine: Option<String>,
+    /// The rack or zone of the machine
+    #[arg(long, env = "ZINC_FLUX_NODE_RACK")]
+    pub rack: Option<String>,
+    /// The parent of the node's data directory
+    #[arg(
+        long,
+        value_name = "DIR",
+        default_value = "/var/lib/zinc-flux",
+        env = "ZINC_FLUX_NODE_DATA_DIR"
+    )]
+    pub data_dir: PathBuf,
+    /// The port for peers and remote hosts
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_PEER_PORT, env = "ZINC_FLUX_NODE_PEER_PORT")]
+    pub peer_port: u16,
+    /// The port of the HTTP API
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_HTTP_PORT, env = "ZINC_FLUX_NODE_HTTP_PORT")]
+    pub http_port: u16,
+    /// Further keys of node.toml
+    #[arg(long, value_name = "TOML", env = "ZINC_FLUX_NODE_SETTINGS")]
+    pub settings: Option<String>,
 }
 
 #[derive(Args)]
@@ -289,6 +383,30 @@ pub struct RunArguments {
     /// Override the file's clock_rate
     #[arg(long, value_name = "R")]
     pub clock_rate: Option<f64>,
+    #[command(flatten)]
+    pub process: ProcessArguments,
+}
+
+#[derive(Subcommand)]
+pub enum HostCommand {
+    /// Run the built-in planet's physics as a remote host. SIGTERM hands its regions over and stops it
+    Run(RunHostArguments),
+}
+
+#[derive(Args)]
+pub struct RunHostArguments {
+    /// The host's configuration file. The variables ZINC_FLUX_HOST_KEY override its keys, or replace it
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Override the host's name
+    #[arg(long)]
+    pub name: Option<String>,
+    #[command(flatten)]
+    pub process: ProcessArguments,
+}
+
+#[derive(Args)]
+pub struct ProcessArguments {
     /// The number of threads that run ticks. Ticks of over 16 ms leave one of them to shorter ones
     #[arg(long, value_name = "N", default_value = "2")]
     pub threads: NonZeroUsize,
@@ -329,6 +447,8 @@ pub enum NodeCommand {
     Run(RunArguments),
     /// Write the configuration of a further node, which joins when it starts
     Add(AddNodeArguments),
+    /// Write this node's configuration and certificate from the environment, before `node run`
+    Configure(ConfigureNodeArguments),
     /// Set `successor` in every node configuration beside the cluster file, from the output of `salvage`
     PrepareRestore {
         /// The output of `salvage`

@@ -1,4 +1,4 @@
-//! The node processes that `up` starts.
+//! The node and host processes that `up` starts.
 //!
 //! Invariant: only an unreaped child is signaled, so a signal never reaches a reused process ID.
 
@@ -14,18 +14,27 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, timeout_at};
 
-/// How long nodes may take to stop before they are killed, which loses no committed data.
+/// How long processes may take to stop before they are killed, which loses no committed data.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
-struct NodeProcess {
-    node_id: u32,
+/// Hosts stop first, because they hand their regions to the nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ProcessKind {
+    Host,
+    Node,
+}
+
+struct Process {
+    kind: ProcessKind,
+    /// Such as `node 3`.
+    name: String,
     child: Child,
     log_path: PathBuf,
     /// The length of the log before this process started.
     log_offset: u64,
 }
 
-impl NodeProcess {
+impl Process {
     /// Returns the error with which the process exited, if it printed one.
     fn read_exit_error(&self) -> Option<String> {
         let mut log = File::open(&self.log_path).ok()?;
@@ -38,18 +47,24 @@ impl NodeProcess {
 
 #[derive(Default)]
 pub struct Supervisor {
-    processes: Vec<NodeProcess>,
+    processes: Vec<Process>,
 }
 
 impl Supervisor {
     /// Runs `command_line`, appends its output to a file in `log_directory`, and returns its process ID.
-    pub fn spawn_node(
+    pub fn spawn_process(
         &mut self,
-        node_id: u32,
+        kind: ProcessKind,
+        index: u32,
         command_line: &[String],
         log_directory: &Path,
     ) -> Result<Option<u32>> {
-        let log_path = log_directory.join(format!("node-{node_id}.log"));
+        let noun = match kind {
+            ProcessKind::Host => "host",
+            ProcessKind::Node => "node",
+        };
+        let name = format!("{noun} {index}");
+        let log_path = log_directory.join(format!("{noun}-{index}.log"));
         let log = fs::create_dir_all(log_directory)
             .and_then(|()| File::options().create(true).append(true).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
@@ -71,10 +86,11 @@ impl Supervisor {
         }
         let child = command
             .spawn()
-            .with_context(|| format!("cannot start node {node_id}"))?;
+            .with_context(|| format!("cannot start {name}"))?;
         let process_id = child.id();
-        self.processes.push(NodeProcess {
-            node_id,
+        self.processes.push(Process {
+            kind,
+            name,
             child,
             log_path,
             log_offset,
@@ -82,7 +98,7 @@ impl Supervisor {
         Ok(process_id)
     }
 
-    /// Waits until a node exits, and describes why. It never returns once no node is left.
+    /// Waits until a process exits, and describes why. It never returns once none is left.
     pub async fn wait_for_exit(&mut self) -> String {
         if self.processes.is_empty() {
             return std::future::pending().await;
@@ -97,11 +113,20 @@ impl Supervisor {
         let cause = process
             .read_exit_error()
             .unwrap_or_else(|| format!("its log is {}", process.log_path.display()));
-        format!("node {} stopped ({status}): {cause}", process.node_id)
+        format!("{} stopped ({status}): {cause}", process.name)
     }
 
-    pub async fn stop_nodes(self) {
-        for process in &self.processes {
+    pub async fn stop_processes(mut self) {
+        for kind in [ProcessKind::Host, ProcessKind::Node] {
+            let processes = self
+                .processes
+                .extract_if(.., |process| process.kind == kind);
+            Self::stop_group(processes.collect()).await;
+        }
+    }
+
+    async fn stop_group(processes: Vec<Process>) {
+        for process in &processes {
             if let Some(process_id) = process
                 .child
                 .id()
@@ -112,13 +137,13 @@ impl Supervisor {
             }
         }
         let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
-        for NodeProcess {
-            node_id, mut child, ..
-        } in self.processes
+        for Process {
+            name, mut child, ..
+        } in processes
         {
             if timeout_at(deadline, child.wait()).await.is_err() {
                 eprintln!(
-                    "Node {node_id} did not stop within {SHUTDOWN_TIMEOUT:?}; sending SIGKILL."
+                    "Sending SIGKILL to {name}, which did not stop within {SHUTDOWN_TIMEOUT:?}."
                 );
                 let _ = child.kill().await;
             }

@@ -17,7 +17,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
-use zinc_flux::{ClusterLayout, IoMetrics, Node, NodeConfig, NodeId, get_node_config_path};
+use zinc_flux::{
+    ClusterLayout, HostConfig, IoMetrics, Node, NodeConfig, NodeId, NodeRole, RemoteHost,
+    get_node_config_path, write_host_config,
+};
 
 use crate::scenes::Scene;
 use crate::usage::Usage;
@@ -37,6 +40,9 @@ struct Arguments {
     /// The parent of the nodes' temporary data directories. It should be on a disk.
     #[arg(long, default_value = ".")]
     data_dir: PathBuf,
+    /// Runs the physics in three remote hosts. The cost per node is then that of a host and a storage node.
+    #[arg(long)]
+    remote_hosts: bool,
     /// Instead of the comparison, runs these scenes, or all, in both modes on the ledger alone. The
     /// seconds are then simulated.
     #[arg(long, num_args = 0.., value_name = "SCENE")]
@@ -44,6 +50,9 @@ struct Arguments {
     /// Runs the node of this configuration file, as a child process.
     #[arg(long, hide = true)]
     node_config: Option<PathBuf>,
+    /// Runs the remote host of this configuration file, as a child process.
+    #[arg(long, hide = true)]
+    host_config: Option<PathBuf>,
     /// Runs the plain arrays, as a child process.
     #[arg(long, hide = true)]
     plain: bool,
@@ -51,7 +60,7 @@ struct Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    if arguments.plain || arguments.node_config.is_some() {
+    if arguments.plain || arguments.node_config.is_some() || arguments.host_config.is_some() {
         return run_child(&arguments);
     }
     if let Some(scenes) = &arguments.scenes {
@@ -64,13 +73,24 @@ fn main() -> anyhow::Result<()> {
         return scene_benchmark::print_scene_costs(scenes, arguments.world, seconds);
     }
     let directory = tempfile::tempdir_in(&arguments.data_dir)?;
-    ClusterLayout::for_loopback(NODE_COUNT as usize)?.write(directory.path(), |_| ())?;
+    let layout = ClusterLayout::for_loopback(NODE_COUNT as usize)?;
+    let configs = layout.write(directory.path(), |config| {
+        if arguments.remote_hosts {
+            config.role = NodeRole::Storage;
+        }
+    })?;
     let mut children = vec![spawn_child("--plain", None)?];
     for node in (0..NODE_COUNT).map(NodeId) {
         children.push(spawn_child(
             "--node-config",
             Some(&get_node_config_path(directory.path(), node)),
         )?);
+    }
+    if arguments.remote_hosts {
+        let path = write_host_config(directory.path(), &configs, Some(&layout.token))?;
+        for _ in 0..NODE_COUNT {
+            children.push(spawn_child("--host-config", Some(&path))?);
+        }
     }
     let usages: anyhow::Result<Vec<Usage>> = children.iter_mut().map(read_usage).collect();
     for child in &mut children {
@@ -118,14 +138,16 @@ fn read_usage(child: &mut Child) -> anyhow::Result<Usage> {
 /// Prints this process's usage, and then keeps running until the parent ends.
 fn run_child(arguments: &Arguments) -> anyhow::Result<()> {
     let tick_count = Arc::default();
-    let node = match &arguments.node_config {
-        Some(path) => Some(Node::start(NodeConfig::load(path)?)?),
-        None => None,
+    let node = match (&arguments.node_config, &arguments.host_config) {
+        (Some(path), _) => Some(Node::start(NodeConfig::load(path)?)?),
+        (_, Some(path)) => Some(RemoteHost::connect(HostConfig::load(path)?)?.into()),
+        _ => None,
     };
     let first_node = node
         .as_ref()
-        .filter(|node| node.get_config().node_id == NodeId(0));
+        .filter(|node| !node.is_remote_host() && node.get_config().node_id == NodeId(0));
     match &node {
+        Some(node) if node.get_config().role == NodeRole::Storage => {}
         Some(node) => host::spawn_scheduler(node, arguments.world, Arc::clone(&tick_count)),
         None => plain::spawn_threads(arguments.world, &tick_count),
     }

@@ -20,6 +20,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{FromDer, X509Certificate};
+use zinc_flux_cluster::NodeRole;
 use zinc_flux_replication::NodeId;
 
 /// Why a certificate cannot be issued or used.
@@ -145,7 +146,7 @@ impl Credentials {
         let Some(tls) = &config.tls else {
             return Ok(None);
         };
-        let credentials = Self::load(tls, config.node_id)?;
+        let credentials = Self::load(tls, config.node_id, config.role)?;
         if let Some(http) = &config.http
             && http.url.starts_with("https://")
         {
@@ -169,7 +170,11 @@ impl Credentials {
     }
 
     /// Reads the files of `config`, and refuses a certificate that peers would refuse.
-    pub fn load(config: &crate::TlsConfig, node_id: NodeId) -> Result<Self, CertificateError> {
+    pub fn load(
+        config: &crate::TlsConfig,
+        node_id: NodeId,
+        role: NodeRole,
+    ) -> Result<Self, CertificateError> {
         let ca_file = PemFile {
             key: "ca_file",
             path: &config.ca_file,
@@ -183,18 +188,18 @@ impl Credentials {
             path: &config.private_key_file,
         };
 
-        let mut roots = RootCertStore::empty();
-        let authorities = ca_file.read_certificates()?;
-        for certificate in &authorities {
-            ca_file.annotate_error(roots.add(certificate.clone()))?;
-        }
-        let roots = Arc::new(roots);
+        let (roots, authorities) = ca_file.read_authorities()?;
         let chain = chain_file.read_certificates()?;
         let key =
             key_file.annotate_error(PrivateKeyDer::from_pem_slice(&key_file.read_contents()?))?;
 
         let provider = Arc::new(build_crypto_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let mut verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        if role == NodeRole::Storage {
+            // Remote hosts have no certificate. A peer's hello is still refused without one.
+            verifier = verifier.allow_unauthenticated();
+        }
         let verifier = ca_file.annotate_error(verifier.build())?;
         let server_verifier =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -239,6 +244,21 @@ impl Credentials {
         };
         key_file.annotate_error(build_configs())
     }
+}
+
+/// Returns the TLS settings of a remote host that trusts the authorities in `ca_path`.
+pub(crate) fn load_host_tls_config(ca_path: &Path) -> Result<Arc<ClientConfig>, CertificateError> {
+    let ca_file = PemFile {
+        key: "ca_file",
+        path: ca_path,
+    };
+    let builder = ClientConfig::builder_with_provider(build_crypto_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13]);
+    let mut config = (ca_file.annotate_error(builder)?)
+        .with_root_certificates(ca_file.read_authorities()?.0)
+        .with_no_client_auth();
+    config.resumption = Resumption::disabled();
+    Ok(config.into())
 }
 
 /// Returns the validity periods of `chain` and of the authority that issued it.
@@ -312,6 +332,17 @@ impl PemFile<'_> {
         Ok(certificates)
     }
 
+    fn read_authorities(
+        &self,
+    ) -> Result<(Arc<RootCertStore>, Vec<CertificateDer<'static>>), CertificateError> {
+        let mut roots = RootCertStore::empty();
+        let authorities = self.read_certificates()?;
+        for certificate in &authorities {
+            self.annotate_error(roots.add(certificate.clone()))?;
+        }
+        Ok((roots.into(), authorities))
+    }
+
     fn annotate_error<T>(&self, result: Result<T, impl Display>) -> Result<T, CertificateError> {
         result.map_err(|cause| CertificateError::InvalidFile {
             key: self.key,
@@ -333,7 +364,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let layout = ClusterLayout::for_loopback(3).unwrap();
         let configs = layout.write(directory.path(), |_| {}).unwrap();
-        let credentials = Credentials::load(configs[0].tls.as_ref().unwrap(), NodeId(0)).unwrap();
+        let credentials = Credentials::load_for_node(&configs[0]).unwrap().unwrap();
         for config in [credentials.peer_server, credentials.https_server] {
             let name = get_server_name(NodeId(0));
             let mut client = ClientConnection::new(credentials.peer_client.clone(), name).unwrap();

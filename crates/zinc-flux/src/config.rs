@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zinc_flux_cluster::{CoreConfig, Tuning};
+use zinc_flux_cluster::{CoreConfig, NodeRole, Tuning};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
@@ -32,6 +34,9 @@ pub struct NodeConfig {
     pub ancestor_ids: Vec<WorldId>,
     /// The node's ID, unique in the world.
     pub node_id: NodeId,
+    /// Whether the node's own process or remote hosts run the physics of its regions.
+    #[serde(default, skip_serializing_if = "is_embedded")]
+    pub role: NodeRole,
     /// The directory of the write-ahead log.
     pub data_dir: PathBuf,
     /// The node's smallest failure domain. By default no other node shares it.
@@ -92,6 +97,25 @@ pub struct SeedPeer {
     pub address: String,
 }
 
+impl FromStr for SeedPeer {
+    type Err = ConfigError;
+
+    /// Parses `ID=HOST:PORT`.
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        let seed = text.trim().split_once('=').and_then(|(node_id, address)| {
+            Some(Self {
+                node_id: NodeId(node_id.parse().ok()?),
+                address: address.to_owned(),
+            })
+        });
+        seed.ok_or_else(|| ConfigError::InvalidValue {
+            key: "a node",
+            value: format!("{text:?}"),
+            expected: "ID=HOST:PORT",
+        })
+    }
+}
+
 /// The PEM files of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -131,12 +155,18 @@ pub enum ConfigError {
         path: PathBuf,
         cause: Box<toml::de::Error>,
     },
+    #[error("cannot use {variables}: {cause}")]
+    Environment { variables: String, cause: String },
     #[error("{key} is {value}; expected {expected}")]
     InvalidValue {
         key: &'static str,
         value: String,
         expected: &'static str,
     },
+}
+
+fn is_embedded(role: &NodeRole) -> bool {
+    *role == NodeRole::Embedded
 }
 
 fn get_default_clock_rate() -> f64 {
@@ -147,7 +177,7 @@ fn get_default_audit_interval_s() -> f64 {
     60.0
 }
 
-fn get_default_open_tick_timeout_ms() -> u64 {
+pub(crate) fn get_default_open_tick_timeout_ms() -> u64 {
     5_000
 }
 
@@ -159,6 +189,7 @@ impl NodeConfig {
             successor: None,
             ancestor_ids: Vec::new(),
             node_id,
+            role: NodeRole::Embedded,
             data_dir: data_dir.into(),
             machine: None,
             rack: None,
@@ -178,17 +209,7 @@ impl NodeConfig {
 
     /// Reads and validates the file at `path`. Relative paths in it start at its directory.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        let path = path.as_ref();
-        let to_read_error = |cause| ConfigError::Read {
-            path: path.to_owned(),
-            cause,
-        };
-        let text = fs::read_to_string(path).map_err(to_read_error)?;
-        let mut config: Self = toml::from_str(&text).map_err(|cause| ConfigError::Parse {
-            path: path.to_owned(),
-            cause: Box::new(cause),
-        })?;
-        let mut base_directory = std::path::absolute(path).map_err(to_read_error)?;
+        let (mut config, mut base_directory): (Self, _) = read_config_file(path.as_ref())?;
         config.file_path = Some(base_directory.clone()).filter(|path| path.is_file());
         base_directory.pop();
         config.resolve_paths(&base_directory);
@@ -274,6 +295,12 @@ impl NodeConfig {
                 "at least 1048576",
             )?;
         }
+        check_value(
+            is_embedded(&self.role) || self.peer.is_some(),
+            "[peer]",
+            "missing",
+            "the address at which hosts reach a node with role = \"storage\"",
+        )?;
         if let Some(peer) = &self.peer {
             check_value(
                 self.tls.is_some(),
@@ -291,6 +318,7 @@ impl NodeConfig {
 
     pub(crate) fn to_core_config(&self, seed: u64) -> CoreConfig {
         let mut core = CoreConfig::new(self.world_id, self.node_id, seed);
+        core.role = self.role;
         core.is_successor = !self.ancestor_ids.is_empty();
         if let Some(peer) = &self.peer {
             core.peer_address = peer.get_advertised_address();
@@ -301,6 +329,8 @@ impl NodeConfig {
         }
         if let Some(http) = &self.http {
             core.http_url.clone_from(&http.url);
+            core.bootstrap_token_hash =
+                (http.bootstrap_token.as_deref()).and_then(crate::token_hash::parse_token_setting);
         }
         if let Some(machine) = &self.machine {
             core.machine.clone_from(machine);
@@ -337,18 +367,7 @@ impl PeerConfig {
             "only this node",
             "other nodes, or [] for a one-node world",
         )?;
-        let mut node_ids = BTreeSet::new();
-        for seed in &self.seeds {
-            check_peer_address("peer.seeds.address", &seed.address)?;
-            let is_unique = node_ids.insert(seed.node_id);
-            check_value(
-                is_unique,
-                "peer.seeds.node_id",
-                seed.node_id,
-                "each ID at most once",
-            )?;
-        }
-        Ok(())
+        check_seeds(["peer.seeds.node_id", "peer.seeds.address"], &self.seeds)
     }
 }
 
@@ -399,6 +418,35 @@ impl HttpConfig {
     }
 }
 
+/// Returns the contents of the TOML file at `path`, and its absolute path.
+pub(crate) fn read_config_file<T: DeserializeOwned>(
+    path: &Path,
+) -> Result<(T, PathBuf), ConfigError> {
+    let to_read_error = |cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    };
+    let text = fs::read_to_string(path).map_err(to_read_error)?;
+    let contents = toml::from_str(&text).map_err(|cause| ConfigError::Parse {
+        path: path.to_owned(),
+        cause: Box::new(cause),
+    })?;
+    Ok((contents, std::path::absolute(path).map_err(to_read_error)?))
+}
+
+pub(crate) fn check_seeds(
+    [id_key, address_key]: [&'static str; 2],
+    seeds: &[SeedPeer],
+) -> Result<(), ConfigError> {
+    let mut node_ids = BTreeSet::new();
+    for seed in seeds {
+        check_peer_address(address_key, &seed.address)?;
+        let is_unique = node_ids.insert(seed.node_id);
+        check_value(is_unique, id_key, seed.node_id, "each ID at most once")?;
+    }
+    Ok(())
+}
+
 fn check_peer_address(key: &'static str, address: &str) -> Result<(), ConfigError> {
     let is_wildcard = address
         .parse()
@@ -414,7 +462,7 @@ fn check_peer_address(key: &'static str, address: &str) -> Result<(), ConfigErro
     )
 }
 
-fn check_value(
+pub(crate) fn check_value(
     is_valid: bool,
     key: &'static str,
     value: impl ToString,

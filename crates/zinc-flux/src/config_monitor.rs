@@ -164,8 +164,7 @@ fn publish_status(node: &NodeHandle, start_error: Option<String>) {
     if let Some(error) = &status.start_error {
         tracing::warn!(error, "the node could not start again with its files");
     }
-    node.get_driver()
-        .lock_state()
-        .core
-        .set_config_status(status);
+    if let Some(core) = node.get_driver().lock_state().core.as_node_mut() {
+        core.set_config_status(status);
+    }
 }

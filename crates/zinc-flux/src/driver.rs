@@ -15,19 +15,17 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView};
-use zinc_flux_cluster::{
-    FatalError, NodeCore, Now, Request, RequestError, RequestId, RequestResult,
-};
+use zinc_flux_cluster::{FatalError, Now, Request, RequestError, RequestId, RequestResult};
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
 use crate::Clock;
+use crate::any_core::{Core, SessionRoutes};
 use crate::event_queue::EventQueue;
 use crate::job_queues::{JobQueues, JobWorker};
 use crate::network::Network;
 use crate::node_lock::{NodeGuard, NodeLock};
-use crate::poller::Poller;
 use crate::submission_queue::SubmissionQueue;
-use crate::transport::{Transport, TransportEvent};
+use crate::transport::TransportEvent;
 
 type Responses = Vec<(ResponseCallback, RequestResult)>;
 /// Responses, and the source to flush after their callbacks.
@@ -121,11 +119,13 @@ pub(crate) struct Publication {
 }
 
 impl Publication {
-    fn new(core: &NodeCore, time: Duration) -> Self {
+    fn new(core: &Core, time: Duration) -> Self {
         Self {
             time,
             view: core.get_cluster_view().clone(),
-            access_status: core.get_access_status(time),
+            access_status: (core.as_node()).map_or(AccessStatus::Unconfirmed, |core| {
+                core.get_access_status(time)
+            }),
             has_command_backlog: core.has_command_backlog(),
         }
     }
@@ -143,7 +143,8 @@ pub(crate) struct Driver {
 }
 
 pub(crate) struct DriverState {
-    pub core: NodeCore,
+    pub core: Core,
+    session_routes: SessionRoutes,
     /// Empty between runs of the core. It keeps its capacity.
     input_buffer: VecDeque<TransportEvent>,
     pub callbacks: FxHashMap<RequestId, ResponseCallback>,
@@ -151,7 +152,7 @@ pub(crate) struct DriverState {
     pub event_waiter_count: usize,
     /// Set once, when the node stops. The core gets no input afterwards.
     pub exit_result: Option<Result<(), NodeFailure>>,
-    /// `None` during a write, and after the node has stopped.
+    /// `None` on a remote host, during a write, and after the node has stopped.
     writer: Option<WalWriter>,
     pending_batch: Option<WriteBatch>,
     /// `None` after the node has stopped, which ends the job threads.
@@ -161,28 +162,27 @@ pub(crate) struct DriverState {
 
 impl Driver {
     pub fn new(
-        clock: Arc<dyn Clock>,
-        poller: Poller,
-        core: NodeCore,
-        writer: WalWriter,
-        transport: Option<Transport>,
+        core: Core,
+        network: Network,
+        writer: Option<WalWriter>,
         job_queues: JobQueues,
     ) -> Self {
         let state = DriverState {
             core,
+            session_routes: SessionRoutes::default(),
             input_buffer: VecDeque::new(),
             callbacks: FxHashMap::default(),
             events: EventQueue::default(),
             event_waiter_count: 0,
             exit_result: None,
-            writer: Some(writer),
+            writer,
             pending_batch: None,
             job_queues: Some(job_queues),
             disk_metrics: IoMetrics::default(),
         };
         Self {
-            network: Network::new(clock.clone(), poller, transport),
-            clock,
+            clock: network.clock.clone(),
+            network,
             request_source: OnceLock::new(),
             submissions: SubmissionQueue::default(),
             publication: Mutex::default(),
@@ -348,19 +348,27 @@ impl Driver {
             if has_more {
                 self.network.poller.wake()?;
             }
-            let requests = submission(&state.core);
+            let requests = submission(state.core.expect_node());
             state.submit_requests(now, requests);
         }
-        (self.network).deliver_inputs(&mut state.core, now, &mut state.input_buffer);
+        (self.network).deliver_inputs(
+            &mut state.core,
+            &mut state.session_routes,
+            now,
+            &mut state.input_buffer,
+        );
         state.core.process(now);
-        self.network.collect_outputs(&mut state.core, now);
+        self.network
+            .collect_outputs(&mut state.core, &mut state.session_routes, now);
         *self
             .publication
             .lock()
             .unwrap_or_else(PoisonError::into_inner) =
             Some(Publication::new(&state.core, now.monotonic));
-        if state.pending_batch.is_none() {
-            state.pending_batch = state.core.take_write_batch(now);
+        if state.pending_batch.is_none()
+            && let Some(core) = state.core.as_node_mut()
+        {
+            state.pending_batch = core.take_write_batch(now);
         }
         if let Some(job_queues) = &state.job_queues {
             job_queues.start_jobs(&mut state.core);
@@ -394,7 +402,7 @@ impl Driver {
         let mut callbacks = Vec::from_iter(std::mem::take(&mut state.callbacks).into_values());
         for submission in self.submissions.close_queue() {
             callbacks.extend(
-                submission(&state.core)
+                submission(state.core.expect_node())
                     .into_iter()
                     .map(|(_, callback)| callback),
             );
@@ -447,7 +455,10 @@ impl Driver {
                     // Host threads would leave their input to a thread that waits in order.
                     state = self.lock_state();
                 }
-                if state.is_log_idle() && state.core.process_idle_work(|| self.clock.get_time()) {
+                if state.is_log_idle()
+                    && (state.core.as_node_mut())
+                        .is_some_and(|core| core.process_idle_work(|| self.clock.get_time()))
+                {
                     self.process_inputs(&mut state, self.clock.get_time())?;
                     responses = state.take_responses();
                 }
@@ -554,7 +565,8 @@ impl DriverState {
         self.disk_metrics.sync_count += 1;
         self.disk_metrics.sync_duration += duration;
         self.writer = Some(writer);
-        self.core.handle_batch_synced(now, batch);
+        let core = self.core.as_node_mut().expect("only a node has a log");
+        core.handle_batch_synced(now, batch);
     }
 
     fn take_responses(&mut self) -> Vec<(ResponseCallback, RequestResult)> {

@@ -4,7 +4,7 @@
 //! [`Environment`], so a test tool can inject faults that a production node does not contain.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use zinc_flux_cluster::Now;
@@ -50,12 +50,40 @@ impl Clock for SystemClock {
 /// Its methods run under the node's lock, so they must not block or call the node.
 pub trait PacketFilter: Send {
     /// Pushes one delay onto the empty `delays` for each copy of the packet to send to `peer`.
-    /// It may also change `packet`.
+    /// It may also change `packet`. The `peer` of every remote host is `u32::MAX`.
     fn filter_packet(&mut self, peer: NodeId, packet: &mut Vec<u8>, delays: &mut Vec<Duration>);
 
     /// Returns whether to hide closed and refused connections of `peer`, as a power loss does.
     fn is_silent(&mut self, _peer: NodeId) -> bool {
         false
+    }
+}
+
+/// One filter for a storage node's peers and its hosts.
+#[derive(Clone)]
+pub(crate) struct SharedPacketFilter(Arc<Mutex<Box<dyn PacketFilter>>>);
+
+impl SharedPacketFilter {
+    pub fn new(filter: Box<dyn PacketFilter>) -> Self {
+        Self(Arc::new(Mutex::new(filter)))
+    }
+
+    pub fn clone_boxed(&self) -> Box<dyn PacketFilter> {
+        Box::new(self.clone())
+    }
+
+    fn lock_filter(&self) -> MutexGuard<'_, Box<dyn PacketFilter>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl PacketFilter for SharedPacketFilter {
+    fn filter_packet(&mut self, peer: NodeId, packet: &mut Vec<u8>, delays: &mut Vec<Duration>) {
+        self.lock_filter().filter_packet(peer, packet, delays)
+    }
+
+    fn is_silent(&mut self, peer: NodeId) -> bool {
+        self.lock_filter().is_silent(peer)
     }
 }
 

@@ -7,8 +7,8 @@ pub use zinc_flux_cluster::control::{
     ChangeProgress, NewBorder, NewRegion, TopologyChange, WorldPlan,
 };
 pub use zinc_flux_cluster::{
-    CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionRequest, RegionResponse, Request,
-    RequestError, RequestResult, Response, TickError, Tuning,
+    CommitId, CommitOutcome, HostEvent, HostEventKind, NodeRole, Now, RegionRequest,
+    RegionResponse, Request, RequestError, RequestResult, Response, TickError, Tuning,
 };
 // IDs and definitions.
 pub use zinc_flux_ledger::{

@@ -3,16 +3,17 @@
 //! Invariant: no method waits for the disk or the network unless its documentation says so. After
 //! the node has stopped, ticks fail with `NotLeader` and requests with `Timeout`.
 
-use std::sync::{Arc, PoisonError, RwLock, mpsc};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock, mpsc};
 use std::time::Duration;
 
 use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{
-    DurationHistogram, HostEvent, NodeCore, Now, RegionRequest, RegionResponse, Request,
-    RequestError, RequestResult, Response, SharedCredits, TickError,
+    CoreMetrics, DurationHistogram, HostEvent, NodeCore, Now, RegionRequest, RegionResponse,
+    Request, RequestError, RequestResult, Response, SharedCredits, TickError,
 };
 use zinc_flux_ledger::{AccountId, ClaimStatus, CommandKey, RegionId};
 
+use crate::any_core::Core;
 use crate::certificates::Credentials;
 use crate::driver::{Driver, DriverState, ResponseCallback};
 use crate::submission_queue::Submission;
@@ -28,7 +29,8 @@ pub(crate) enum FlushMode {
     Deferred,
 }
 
-/// A reference to a [`Node`](crate::Node). It is cheap to clone and does not keep the node running.
+/// A reference to a [`Node`](crate::Node) or a [`RemoteHost`](crate::RemoteHost). It is cheap to clone and
+/// does not keep the node running.
 #[derive(Clone)]
 pub struct NodeHandle {
     shared: Arc<SharedNode>,
@@ -36,6 +38,8 @@ pub struct NodeHandle {
 
 struct SharedNode {
     config: NodeConfig,
+    /// Replaces `config` once a remote host has learned its world and clock rate.
+    connected_config: OnceLock<NodeConfig>,
     driver: Driver,
     credits: SharedCredits,
     credentials: RwLock<Option<Credentials>>,
@@ -51,6 +55,7 @@ impl NodeHandle {
         Self {
             shared: Arc::new(SharedNode {
                 config,
+                connected_config: OnceLock::new(),
                 driver,
                 credits,
                 credentials: RwLock::new(credentials),
@@ -78,9 +83,19 @@ impl NodeHandle {
         Some(output)
     }
 
-    /// Returns the configuration that the node started with.
+    /// Returns whether this is the handle of a [`RemoteHost`](crate::RemoteHost).
+    pub fn is_remote_host(&self) -> bool {
+        self.get_driver().lock_state().core.as_node().is_none()
+    }
+
+    /// Returns the configuration that the node started with. That of a remote host has the settings that
+    /// both have in common, `node_id` 0 and an empty `data_dir`.
     pub fn get_config(&self) -> &NodeConfig {
-        &self.shared.config
+        (self.shared.connected_config.get()).unwrap_or(&self.shared.config)
+    }
+
+    pub(crate) fn set_connected_config(&self, config: NodeConfig) {
+        self.shared.connected_config.get_or_init(|| config);
     }
 
     /// Reads the node's clock, which also timestamps its events.
@@ -143,7 +158,8 @@ impl NodeHandle {
     /// A host with its own loop may call it after each frame. The result is usually 0, may be
     /// negative, and is at most an eighth of a frame in 16 frames. Ignoring it only costs CPU.
     pub fn take_frame_shift_s(&self) -> f64 {
-        self.get_driver().lock_state().core.take_frame_shift_s()
+        let mut state = self.get_driver().lock_state();
+        (state.core.as_node_mut()).map_or(0.0, NodeCore::take_frame_shift_s)
     }
 
     /// Declares whether the host could tick `region` now, for example with its terrain loaded.
@@ -180,7 +196,7 @@ impl NodeHandle {
         flush_mode: FlushMode,
         requests: impl IntoIterator<Item = (Request, ResponseCallback)>,
     ) {
-        self.build_and_enqueue_requests(flush_mode, |_| requests);
+        self.submit_built_requests(flush_mode, |_| requests);
     }
 
     /// Submits the requests that `build` returns, in the same hold of the lock.
@@ -191,16 +207,28 @@ impl NodeHandle {
     ) where
         Requests: IntoIterator<Item = (Request, ResponseCallback)>,
     {
+        self.submit_built_requests(flush_mode, |core| build(core.expect_node()));
+    }
+
+    fn submit_built_requests<Requests>(
+        &self,
+        flush_mode: FlushMode,
+        build: impl FnOnce(&Core) -> Requests,
+    ) where
+        Requests: IntoIterator<Item = (Request, ResponseCallback)>,
+    {
         let mut build = Some(build);
         self.apply_input(flush_mode, |state, now| {
             let requests = build.take().expect("an input runs once")(&state.core);
             state.submit_requests(now, requests);
-            if flush_mode == FlushMode::Deferred {
-                state.core.dispatch_commands();
+            if flush_mode == FlushMode::Deferred
+                && let Some(core) = state.core.as_node_mut()
+            {
+                core.dispatch_commands();
             }
         });
         if let Some(build) = build {
-            let requests = self.inspect_core(build).into_iter();
+            let requests = build(&self.get_driver().lock_state().core).into_iter();
             let responses = requests.map(|(_, callback)| (callback, Err(RequestError::Timeout)));
             self.get_driver().run_callbacks(responses.collect());
         }
@@ -266,13 +294,27 @@ impl NodeHandle {
     }
 
     /// Calls `inspect` under the node's lock. It must return quickly and must not call the node.
+    ///
+    /// # Panics
+    ///
+    /// On a remote host, which has no replicas to inspect.
     pub fn inspect_core<T>(&self, inspect: impl FnOnce(&NodeCore) -> T) -> T {
-        inspect(&self.get_driver().lock_state().core)
+        let output = self.get_driver().lock_state().core.as_node().map(inspect);
+        output.expect("inspect_core needs a node, but this is a remote host")
+    }
+
+    /// Returns the counters of the node's or the remote host's regions and requests.
+    pub fn get_core_metrics(&self) -> CoreMetrics {
+        self.get_driver().lock_state().core.get_metrics()
     }
 
     /// Returns this node's copy of the world settings, membership and placement. It may lag.
     pub fn get_cluster_view(&self) -> Arc<ClusterView> {
-        self.inspect_core(|core| core.get_cluster_view().clone())
+        self.get_driver()
+            .lock_state()
+            .core
+            .get_cluster_view()
+            .clone()
     }
 
     /// Returns the node's network and disk counters.

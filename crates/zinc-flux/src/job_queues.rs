@@ -5,7 +5,9 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use zinc_flux_cluster::{BackgroundJob, JobClass, NodeCore, Now};
+use zinc_flux_cluster::{BackgroundJob, JobClass, Now};
+
+use crate::any_core::Core;
 
 /// The name and the number of the threads of each class. Those that wait for the disk have several.
 const THREAD_POOLS: [(JobClass, &str, usize); 4] = [
@@ -50,7 +52,7 @@ impl JobQueues {
         (queues, workers)
     }
 
-    pub fn start_jobs(&self, core: &mut NodeCore) {
+    pub fn start_jobs(&self, core: &mut Core) {
         while let Some(job) = core.poll_background_job() {
             let pool = (self.senders.iter()).find(|(class, _)| *class == job.get_class());
             // A job thread stops the node before it drops its receiver.
@@ -58,7 +60,7 @@ impl JobQueues {
         }
     }
 
-    pub fn finish_jobs(&self, core: &mut NodeCore, now: Now) {
+    pub fn finish_jobs(&self, core: &mut Core, now: Now) {
         for job in self.finished_jobs.try_iter() {
             core.finish_background_job(now, job);
         }

@@ -4,11 +4,13 @@
 //! write is a move, a send, or a source or sink with a reason.
 //!
 //! 1. [`Node::start`] runs a node from a [`NodeConfig`]. [`ClusterLayout`] writes the
-//!    configurations and certificates of a whole cluster.
+//!    configurations and certificates of a whole cluster. A game server without a disk calls
+//!    [`RemoteHost::connect`] instead.
 //! 2. [`NodeHandle::create_world`] creates the world, once.
 //! 3. [`run_scheduler`] calls a [`Kernel`] for each tick. A host with its own loop calls
 //!    [`NodeHandle::poll_events`] and [`NodeHandle::begin_batch`] instead.
 
+mod any_core;
 mod certificates;
 mod config;
 mod config_monitor;
@@ -18,6 +20,7 @@ mod environment;
 mod event_queue;
 mod exports;
 mod handle;
+mod host_config;
 mod http;
 mod job_queues;
 mod layout;
@@ -27,6 +30,7 @@ mod node;
 mod node_lock;
 mod poller;
 mod quantizer;
+mod remote_host;
 mod scheduler;
 mod submission_queue;
 mod successor;
@@ -44,14 +48,17 @@ pub use driver::{IoMetrics, NodeFailure};
 pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use exports::*;
 pub use handle::NodeHandle;
+pub use host_config::HostConfig;
 pub use http::HttpLimits;
 pub use layout::{
-    BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeLayout, add_node_config,
-    add_node_with_certificate, add_node_with_credentials, build_cluster_file, generate_world_id,
-    get_node_config_path, load_node_configs,
+    BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeLayout, NodeParameters,
+    add_node_config, add_node_with_certificate, add_node_with_credentials, build_cluster_file,
+    generate_world_id, get_host_config_path, get_node_config_path, load_node_configs,
+    write_credentials, write_host_config, write_node_config,
 };
 pub use node::{Node, StartError};
 pub use quantizer::{QuantizeError, Quantizer};
+pub use remote_host::RemoteHost;
 pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_scheduler};
 pub use successor::SuccessorConfig;
 pub use tick::{Batch, Tick};

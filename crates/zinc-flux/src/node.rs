@@ -12,23 +12,26 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use zinc_flux_cluster::{NodeCore, RecoveryError};
+use zinc_flux_cluster::{NodeCore, NodeRole, RecoveryError};
 use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, WalWriter};
 
+use crate::any_core::Core;
 use crate::certificates::Credentials;
 use crate::config_monitor::{ConfigFiles, ConfigMonitor};
 use crate::driver::{Driver, IoRole};
-use crate::environment::generate_seed;
+use crate::environment::{SharedPacketFilter, generate_seed};
 use crate::http::HttpServer;
-use crate::job_queues::JobQueues;
+use crate::job_queues::{JobQueues, JobWorker};
 use crate::listener::{DescriptorBudget, bind_listener};
+use crate::network::Network;
 use crate::poller::Poller;
 use crate::transport::Transport;
+use crate::transport::sessions::SessionTable;
 use crate::{CertificateError, ConfigError, Environment, NodeConfig, NodeFailure, NodeHandle};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Why a node did not start.
+/// Why a node or a remote host did not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
 pub enum StartError {
@@ -56,6 +59,8 @@ pub enum StartError {
         data_dir: PathBuf,
         node_count: usize,
     },
+    #[error("cannot connect to a storage node: {cause}")]
+    Connect { cause: String },
     #[error("cannot create the node's threads and descriptors: {0}")]
     Io(#[from] io::Error),
 }
@@ -66,6 +71,8 @@ pub enum StartError {
 pub struct Node {
     handle: NodeHandle,
     threads: Vec<JoinHandle<()>>,
+    /// Those whose threads have not started.
+    job_workers: Vec<JobWorker>,
     http_server: Option<HttpServer>,
     config_monitor: Option<ConfigMonitor>,
 }
@@ -98,7 +105,9 @@ impl Node {
         let config_files = ConfigFiles::read(&config);
         let credentials = Credentials::load_for_node(&config)?;
         let poller = Poller::new()?;
-        let mut transport = None;
+        let packet_filter = packet_filter.map(SharedPacketFilter::new);
+        let clone_filter = || packet_filter.as_ref().map(SharedPacketFilter::clone_boxed);
+        let (mut transport, mut sessions) = (None, None);
         if let Some((peer, credentials)) = config.peer.as_ref().zip(credentials.clone()) {
             let listener = listen_on_address("peer.listen_address", peer.listen_address)?;
             let registry = poller.get_registry();
@@ -109,11 +118,22 @@ impl Node {
                 listener,
                 descriptor_budget.handshake_count,
                 registry,
-                packet_filter,
+                clone_filter(),
             )?);
         }
         if let Some(transport) = &mut transport {
             transport.ancestor_ids.clone_from(&config.ancestor_ids);
+            if config.role == NodeRole::Storage {
+                transport.host_connections = Some(Vec::new());
+                let (registry, max_count) =
+                    (poller.get_registry(), descriptor_budget.handshake_count);
+                sessions = Some(SessionTable::new(
+                    registry,
+                    None,
+                    max_count,
+                    clone_filter(),
+                )?);
+            }
         }
         let http_address = config.http.as_ref().map(|http| http.listen_address);
         let http_listener = http_address
@@ -141,27 +161,11 @@ impl Node {
             cause,
         })?;
         check_seeds(&config, &core)?;
-        let (job_queues, job_workers) = JobQueues::new();
-        let driver = Driver::new(clock, poller, core, writer, transport, job_queues);
-        let mut node = Self {
-            handle: NodeHandle::new(config, driver, credentials),
-            threads: Vec::new(),
-            http_server: None,
-            config_monitor: None,
-        };
+        let network = Network::new(clock, poller, transport, sessions);
+        let core = Core::Node(core.into());
+        let mut node = Self::new(config, core, network, Some(writer), credentials);
         node.config_monitor = ConfigMonitor::start(node.get_handle(), config_files)?;
-        for (index, role) in [IoRole::Primary, IoRole::Standby].into_iter().enumerate() {
-            let handle = node.get_handle();
-            let builder = thread::Builder::new().name(format!("flux-io-{index}"));
-            node.threads
-                .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
-        }
-        for worker in job_workers {
-            let handle = node.get_handle();
-            let builder = thread::Builder::new().name(worker.thread_name.to_owned());
-            node.threads
-                .push(builder.spawn(move || handle.get_driver().run_job_thread(&worker))?);
-        }
+        node.spawn_threads(&[IoRole::Primary, IoRole::Standby])?;
         if let Some(listener) = http_listener {
             node.http_server = Some(HttpServer::start(
                 node.get_handle(),
@@ -170,6 +174,41 @@ impl Node {
             )?);
         }
         Ok(node)
+    }
+
+    /// Returns a node that runs once `spawn_threads` is called.
+    pub(crate) fn new(
+        config: NodeConfig,
+        core: Core,
+        network: Network,
+        writer: Option<WalWriter>,
+        credentials: Option<Credentials>,
+    ) -> Self {
+        let (job_queues, job_workers) = JobQueues::new();
+        let driver = Driver::new(core, network, writer, job_queues);
+        Self {
+            handle: NodeHandle::new(config, driver, credentials),
+            threads: Vec::new(),
+            job_workers,
+            http_server: None,
+            config_monitor: None,
+        }
+    }
+
+    pub(crate) fn spawn_threads(&mut self, io_roles: &[IoRole]) -> io::Result<()> {
+        for (index, &role) in io_roles.iter().enumerate() {
+            let handle = self.get_handle();
+            let builder = thread::Builder::new().name(format!("flux-io-{index}"));
+            self.threads
+                .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
+        }
+        for worker in std::mem::take(&mut self.job_workers) {
+            let handle = self.get_handle();
+            let builder = thread::Builder::new().name(worker.thread_name.to_owned());
+            self.threads
+                .push(builder.spawn(move || handle.get_driver().run_job_thread(&worker))?);
+        }
+        Ok(())
     }
 
     /// Returns a handle for use on other threads.

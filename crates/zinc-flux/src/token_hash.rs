@@ -1,14 +1,9 @@
 //! The hashes that nodes store in place of token secrets.
 
-use ring::digest::{SHA256, digest};
+pub(crate) use zinc_flux_cluster::hash_secret;
 
 /// Marks a value of `http.bootstrap_token` as the hexadecimal SHA-256 hash of the token.
 const HASH_PREFIX: &str = "sha256:";
-
-pub(crate) fn hash_secret(secret: &str) -> [u8; 32] {
-    let hash = digest(&SHA256, secret.as_bytes());
-    hash.as_ref().try_into().expect("SHA-256 has 32 bytes")
-}
 
 /// Returns a value for `http.bootstrap_token` that accepts `token` without revealing it.
 pub fn hash_bootstrap_token(token: &str) -> String {

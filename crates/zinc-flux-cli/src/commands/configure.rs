@@ -8,18 +8,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use zinc_flux::{
     BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeCertificate, NodeConfig,
-    NodeId, NodeLayout, add_node_with_credentials, get_node_config_path, hash_bootstrap_token,
-    load_node_configs,
+    NodeId, NodeLayout, NodeRole, add_node_with_credentials, get_node_config_path,
+    hash_bootstrap_token, load_node_configs, write_host_config,
 };
 use zinc_flux_api::ClusterFile;
 
-use crate::arguments::{AddNodeArguments, ConfigureArguments, PortArguments};
+use crate::arguments::{
+    AddNodeArguments, ConfigureArguments, DEFAULT_HTTP_PORT, DEFAULT_PEER_PORT, PortArguments,
+};
 use crate::cluster_file::build_cluster_file;
 use crate::connection::create_client;
 use crate::output::{print_line, print_table};
 
-const DEFAULT_PEER_PORT: u16 = 7400;
-const DEFAULT_HTTP_PORT: u16 = 7401;
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The only path that `deploy/systemd/zinc-flux@.service` lets a node write.
 const SYSTEMD_STATE_DIRECTORY: &str = "/var/lib/zinc-flux";
@@ -51,6 +51,7 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     let layout = ClusterLayout::new(nodes)?;
     let configs = layout.write_configs(&directory, |config| {
         config.data_dir = arguments.data_dir.join(format!("node-{}", config.node_id));
+        config.role = arguments.role.into();
         // The files of a removed or stolen machine must not hold a working token.
         if let Some(http) = &mut config.http {
             http.bootstrap_token = Some(hash_bootstrap_token(&layout.token));
@@ -59,6 +60,14 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     build_cluster_file(&directory, &layout.token, &configs)?
         .save(directory.join(CLUSTER_FILE_NAME))?;
     print_next_steps(&directory, &configs)?;
+    if configs[0].role == NodeRole::Storage {
+        let path = write_host_config(&directory, &configs, None)?;
+        print_line(format!(
+            "Give each remote host {} and the ca.pem beside it. After `zinc-flux init`, set its ZINC_FLUX_HOST_TOKEN \
+             to the output of `zinc-flux token create hosts --scope host`.",
+            path.display()
+        ))?;
+    }
     if !arguments.data_dir.starts_with(SYSTEMD_STATE_DIRECTORY) {
         print_line(format!(
             "The systemd unit can write only to {SYSTEMD_STATE_DIRECTORY}. On each host, create {0:?} for the user zinc-flux, \
@@ -158,7 +167,7 @@ async fn confirm_bootstrap_token(cluster_file: &ClusterFile) -> Result<Bootstrap
 }
 
 /// Parses `HOST[@RACK]`, and assigns the ports that follow those of the host's earlier nodes.
-fn build_node_layout<'a>(
+pub(super) fn build_node_layout<'a>(
     host_and_rack: &str,
     ports: &PortArguments,
     earlier_machines: impl Iterator<Item = &'a Option<String>>,

@@ -3,6 +3,7 @@
 mod account;
 mod audit;
 mod configure;
+mod containers;
 mod export;
 mod feed;
 mod init;
@@ -24,7 +25,7 @@ use clap::CommandFactory;
 use zinc_flux_api::NodeState;
 use zinc_flux_planet::BUILT_IN_WORLDS;
 
-use crate::arguments::{Arguments, Command, NodeCommand};
+use crate::arguments::{Arguments, Command, HostCommand, NodeCommand};
 use crate::output::print_line;
 use crate::temporary_file::delete_files_on_signal;
 use crate::world_source::WorldSource;
@@ -39,6 +40,7 @@ pub async fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Up(arguments) => up::run_cluster(&arguments).await,
         Command::Configure(arguments) => configure::configure_cluster(&arguments),
+        Command::Credentials(arguments) => containers::create_credentials(&arguments),
         Command::Init(arguments) => {
             init::initialize_cluster(WorldSource::load(&arguments.source)?, &arguments.creation)
                 .await
@@ -54,6 +56,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Sources(arguments) => sources::print_sources(&arguments).await,
         Command::Feed(arguments) => feed::print_feed(&arguments).await,
         Command::Node(command) => run_node_command(command).await,
+        Command::Host(HostCommand::Run(arguments)) => run_node::run_host(&arguments),
         Command::Upgrade(arguments) => upgrade::run_upgrade_command(arguments).await,
         Command::Region(arguments) => region::run_region_command(arguments).await,
         Command::Border(arguments) => topology::run_border_command(arguments).await,
@@ -76,6 +79,7 @@ async fn run_node_command(command: NodeCommand) -> Result<()> {
     match command {
         NodeCommand::Run(arguments) => run_node::run_node(&arguments),
         NodeCommand::Add(arguments) => configure::add_node(&arguments).await,
+        NodeCommand::Configure(arguments) => containers::configure_node(&arguments),
         NodeCommand::PrepareRestore { file, cluster } => {
             successor::prepare_restore(&file, &cluster)
         }

@@ -1,7 +1,9 @@
-//! `node run`: one node, with the planet's physics as its host.
+//! `node run` and `host run`: one process, which runs the planet's physics unless it is a storage node.
 
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -9,38 +11,78 @@ use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
-use zinc_flux::{Node, NodeConfig, NodeHandle, SchedulerOptions, run_scheduler};
+use zinc_flux::{
+    HostConfig, Node, NodeConfig, NodeHandle, NodeRole, RemoteHost, SchedulerOptions, StartError,
+    run_scheduler,
+};
 use zinc_flux_planet::PlanetKernel;
 
-use crate::arguments::{LogFormat, RunArguments};
-use crate::cluster_file::record_process_id;
+use crate::arguments::{LogFormat, ProcessArguments, RunArguments, RunHostArguments};
+use crate::cluster_file::{record_host_process_id, record_node_process_id};
 use crate::failure::Failure;
 
 const MAX_QUEUED_LOG_LINE_COUNT: usize = 16_384;
 
 pub fn run_node(arguments: &RunArguments) -> Result<()> {
     let signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
-    let _log_guard = install_logger(arguments.log_format);
+    let _log_guard = install_logger(arguments.process.log_format);
     let mut config = NodeConfig::load(&arguments.config)?;
     config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
     let node = Node::start(config)?;
     log_start(node.get_config());
-    if let Err(error) = record_process_id(&arguments.config, node.get_config().node_id) {
+    if let Err(error) = record_node_process_id(&arguments.config, node.get_config().node_id) {
         tracing::warn!("cannot record the node's pid in cluster.json: {error:#}");
     }
+    run_until_stopped(node, signals, &arguments.process)
+}
+
+pub fn run_host(arguments: &RunHostArguments) -> Result<()> {
+    let _log_guard = install_logger(arguments.process.log_format);
+    let mut config = match &arguments.config {
+        Some(path) => HostConfig::load(path)?,
+        None => HostConfig::from_environment()?,
+    };
+    config.name = arguments.name.clone().unwrap_or(config.name);
+    if config.build_label.is_empty() {
+        config.build_label = env!("CARGO_PKG_VERSION").to_owned();
+    }
+    let name = config.name.clone();
+    if let Some(path) = &arguments.config
+        && let Err(error) = record_host_process_id(path, &name)
+    {
+        tracing::warn!("cannot record the host's pid in cluster.json: {error:#}");
+    }
+    // A host that has not connected has nothing to hand over, so a signal ends it at once.
+    let is_connecting = Arc::new(AtomicBool::new(true));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, is_connecting.clone())?;
+    }
+    let signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    let host = RemoteHost::connect(config).map_err(|error| match error {
+        StartError::Connect { .. } => Failure::Incomplete(error.to_string()).into(),
+        error => anyhow::Error::from(error),
+    })?;
+    is_connecting.store(false, Ordering::SeqCst);
+    let world_id = host.get_config().world_id;
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), %world_id, name, "the host has connected");
+    run_until_stopped(host.into(), signals, &arguments.process)
+}
+
+fn run_until_stopped(node: Node, signals: Signals, arguments: &ProcessArguments) -> Result<()> {
     let handle = node.get_handle();
     std::thread::Builder::new()
         .name("signals".to_owned())
         .spawn(move || handle_signals(signals, &handle))?;
-    let options = SchedulerOptions {
-        thread_count: arguments.threads.get(),
-        ..SchedulerOptions::default()
-    };
-    run_scheduler(
-        &node,
-        Arc::new(PlanetKernel::new(node.get_handle())),
-        options,
-    );
+    if node.get_config().role == NodeRole::Storage {
+        while !node.wait_until_stopped(Duration::from_hours(1)) {}
+    } else {
+        let options = SchedulerOptions {
+            thread_count: arguments.threads.get(),
+            ..SchedulerOptions::default()
+        };
+        let kernel = Arc::new(PlanetKernel::new(node.get_handle()));
+        run_scheduler(&node, kernel, options);
+    }
     node.shut_down()
         .map_err(|failure| Failure::Incomplete(failure.to_string()).into())
 }

@@ -1,4 +1,4 @@
-//! `up`: a cluster of local node processes.
+//! `up`: a cluster of local node and host processes.
 //!
 //! Invariant: a directory's world is created at most once. `up.json` records that outside the
 //! nodes' data directories, so emptied disks never get a fresh world under the old identity.
@@ -14,7 +14,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use zinc_flux::{CLUSTER_FILE_NAME, ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
+use zinc_flux::{
+    CLUSTER_FILE_NAME, ClusterLayout, NodeConfig, NodeId, NodeRole, WorldId, get_host_config_path,
+    load_node_configs, write_host_config,
+};
 use zinc_flux_api::{ClusterFile, ClusterNode, ClusterStatus};
 use zinc_flux_client::Client;
 
@@ -23,11 +26,12 @@ use super::successor::{check_succession, write_successor};
 use crate::arguments::UpArguments;
 use crate::atomic_file::write_json_file;
 use crate::cluster_file::{
-    MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, lock_cluster_file,
+    MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, build_cluster_host,
+    lock_cluster_file,
 };
 use crate::connection::{POLL_INTERVAL, create_client};
 use crate::output::{escape_control_characters, format_list, print_line, start_progress_bar};
-use crate::supervisor::Supervisor;
+use crate::supervisor::{ProcessKind, Supervisor};
 use crate::world_source::WorldSource;
 
 const DEFAULT_NODE_COUNT: u32 = 5;
@@ -41,6 +45,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     node_count: u32,
+    /// The latest `--hosts`, or `None` if the nodes run the physics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    host_count: Option<u32>,
     /// The checksum of the world's input, or `None` with `--no-init`.
     input_checksum: Option<u64>,
     is_creation_pending: bool,
@@ -81,7 +88,7 @@ pub async fn run_cluster(arguments: &UpArguments) -> Result<()> {
         _ = terminate.recv() => Ok(()),
         Err(error) = cluster.supervise_nodes(&mut supervisor, source, arguments.clock_rate) => Err(error),
     };
-    supervisor.stop_nodes().await;
+    supervisor.stop_processes().await;
     result
 }
 
@@ -103,6 +110,7 @@ impl LocalCluster {
             );
             let manifest = Manifest {
                 node_count: arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT),
+                host_count: arguments.hosts,
                 input_checksum: (!arguments.no_init).then_some(input_checksum),
                 is_creation_pending: !arguments.no_init,
             };
@@ -120,6 +128,10 @@ impl LocalCluster {
             write_json_file(&manifest_path, &manifest)?;
         }
         manifest.check_arguments(arguments, input_checksum)?;
+        if arguments.hosts.is_some() && arguments.hosts != manifest.host_count {
+            manifest.host_count = arguments.hosts;
+            write_json_file(&manifest_path, &manifest)?;
+        }
         if manifest.input_checksum.is_some() && !manifest.is_creation_pending {
             ensure!(!configs.is_empty(), "its node configurations are missing");
             ensure!(
@@ -128,8 +140,14 @@ impl LocalCluster {
                 "the data directory of every node is empty; use --restore with a new --data-dir"
             );
         } else if configs.is_empty() {
-            configs = build_layout(manifest.node_count, arguments.http_port)?
-                .write_configs(&directory, |_| {})?;
+            configs = build_layout(manifest.node_count, arguments.http_port)?.write_configs(
+                &directory,
+                |config| {
+                    if manifest.host_count.is_some() {
+                        config.role = NodeRole::Storage;
+                    }
+                },
+            )?;
         }
         if let Some((port, http)) = arguments.http_port.zip(configs[0].http.as_ref()) {
             let configured_port = http.listen_address.port();
@@ -164,11 +182,20 @@ impl LocalCluster {
         if cluster_path.exists() {
             fs::remove_file(&cluster_path)?;
         }
+        let mut spawn_process = |kind, index, command: &[String]| {
+            supervisor.spawn_process(kind, index, command, &self.directory.join("logs"))
+        };
         for node in &mut cluster_file.nodes {
-            node.command
-                .extend(clock_rate.map(|rate| format!("--clock-rate={rate}")));
-            node.pid =
-                supervisor.spawn_node(node.id, &node.command, &self.directory.join("logs"))?;
+            (node.command).extend(clock_rate.map(|rate| format!("--clock-rate={rate}")));
+            node.pid = spawn_process(ProcessKind::Node, node.id, &node.command)?;
+        }
+        if let Some(host_count) = self.manifest.host_count {
+            write_host_config(&self.directory, &self.configs, Some(token))?;
+            for index in 0..host_count {
+                let mut host = build_cluster_host(&self.directory, index)?;
+                host.pid = spawn_process(ProcessKind::Host, index, &host.command)?;
+                cluster_file.hosts.push(host);
+            }
         }
         cluster_file.save(&starting_path)?;
         drop(lock);
@@ -178,7 +205,8 @@ impl LocalCluster {
         };
         lock_cluster_file(&self.directory)
             .map(|_lock| fs::rename(&starting_path, &cluster_path))??;
-        print_summary(&status, &cluster_file, &cluster_path)?;
+        let host_path = (self.manifest.host_count).map(|_| get_host_config_path(&self.directory));
+        print_summary(&status, &cluster_file, &cluster_path, host_path.as_deref())?;
         loop {
             print_line(supervisor.wait_for_exit().await)?;
         }
@@ -227,10 +255,11 @@ impl LocalCluster {
         if !status.world.as_ref().is_some_and(|world| world.is_running) {
             return self.manifest.input_checksum.map(|_| "the world".to_owned());
         }
+        let has_physics = self.manifest.host_count != Some(0);
         let idle_regions = status
             .regions
             .iter()
-            .filter(|region| region.group.leader.is_none() || region.tick == 0);
+            .filter(|region| region.group.leader.is_none() || (has_physics && region.tick == 0));
         let idle_regions: Vec<_> = idle_regions.map(|region| region.id).collect();
         let unready_nodes: Vec<_> = status
             .nodes
@@ -262,6 +291,10 @@ impl Manifest {
                 self.node_count
             );
         }
+        ensure!(
+            arguments.hosts.is_none() || self.host_count.is_some(),
+            "--hosts is set, but its cluster was created without remote hosts"
+        );
         let input_paths = [
             &arguments.source.world,
             &arguments.source.import,
@@ -346,6 +379,7 @@ fn print_summary(
     status: &ClusterStatus,
     cluster_file: &ClusterFile,
     cluster_path: &Path,
+    host_config_path: Option<&Path>,
 ) -> Result<()> {
     let is_member = |node: &&ClusterNode| {
         status.world.is_none() || status.nodes.iter().any(|member| member.id == node.id)
@@ -366,6 +400,13 @@ fn print_summary(
         "Nodes:         {node_count}\nCluster file:  {}",
         cluster_path.display()
     ))?;
+    if let Some(path) = host_config_path {
+        let host_count = cluster_file.hosts.len();
+        print_line(format!(
+            "Remote hosts:  {host_count}, with the settings in {}",
+            path.display()
+        ))?;
+    }
     // A fragment is not sent to the server. The token is kept out of redirected logs.
     let fragment = if stdout().is_terminal() {
         format!("#token={}", cluster_file.token)

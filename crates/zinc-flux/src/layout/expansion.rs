@@ -216,7 +216,7 @@ fn find_unused_id(id_path: &Path, last_configured_id: NodeId) -> NodeId {
     NodeId(last_configured_id.0.max(last_issued_id).saturating_add(1))
 }
 
-fn verify_certificate(config: &NodeConfig) -> Result<(), LayoutError> {
+pub(super) fn verify_certificate(config: &NodeConfig) -> Result<(), LayoutError> {
     let node_id = config.node_id;
     match Credentials::load_for_node(config) {
         // The error's path is in a temporary directory.

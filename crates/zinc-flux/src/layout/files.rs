@@ -13,7 +13,7 @@ const DIRECTORY_MODE: u32 = 0o700;
 /// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.
 pub(super) fn create_directory_atomically(
     parent: &Path,
-    name: &str,
+    name: impl AsRef<Path>,
     write_files: impl FnOnce(&Path) -> Result<Vec<PathBuf>, LayoutError>,
 ) -> Result<(), LayoutError> {
     let path = parent.join(name);

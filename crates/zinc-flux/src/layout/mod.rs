@@ -4,6 +4,7 @@
 //! DIR/cluster.json                 The URLs and the token, for clients and the command line
 //! DIR/config/ca.pem, ca-key.pem    The certificate authority; no node needs its key
 //! DIR/config/last-node-id          The highest ID with a certificate; IDs are never reused
+//! DIR/config/host.toml             The settings of all remote hosts, if the nodes are storage nodes
 //! DIR/config/node-N/               node.toml, ca.pem, certificate.pem, private-key.pem
 //! DIR/node-N/                      The data directory, which the node creates
 //! ```
@@ -11,8 +12,10 @@
 //! Invariant: `DIR/config` appears atomically and is never overwritten, because a world's data is
 //! unusable without its identity. Its files are readable only by their owner.
 
+mod credentials;
 mod expansion;
 mod files;
+mod hosts;
 mod ports;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -24,10 +27,12 @@ use zinc_flux_api::{ClusterFile, ClusterFileError, ClusterNode};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
+pub use self::credentials::{NodeParameters, write_credentials, write_node_config};
 pub use self::expansion::{
     BootstrapToken, add_node_config, add_node_with_certificate, add_node_with_credentials,
 };
 use self::files::{create_directory_atomically, read_text_file, write_private_files};
+pub use self::hosts::{get_host_config_path, write_host_config};
 use self::ports::{LOOPBACK_PORTS, find_free_ports};
 use crate::environment::generate_seed;
 use crate::{
@@ -39,6 +44,7 @@ use crate::{
 pub const CLUSTER_FILE_NAME: &str = "cluster.json";
 const CONFIG_DIRECTORY: &str = "config";
 const CONFIG_FILE: &str = "node.toml";
+const HOST_CONFIG_FILE: &str = "host.toml";
 const CA_FILE: &str = "ca.pem";
 const CA_KEY_FILE: &str = "ca-key.pem";
 const LAST_NODE_ID_FILE: &str = "last-node-id";
@@ -61,6 +67,10 @@ pub enum LayoutError {
     },
     #[error("{0} already exists; it holds the identity of another cluster")]
     AlreadyExists(PathBuf),
+    #[error("{0} already exists, and belongs to another node or world")]
+    OtherNode(PathBuf),
+    #[error("the settings are invalid: {0}")]
+    InvalidSettings(Box<toml::de::Error>),
     #[error(
         "the cluster has its own certificate authority, so node {node_id} needs a certificate from it for {} and {host}",
         crate::get_certificate_name(*node_id)
@@ -122,18 +132,38 @@ pub fn generate_world_id() -> WorldId {
     WorldId(Uuid::new_v4().as_u128())
 }
 
+fn generate_token() -> String {
+    [(); 4]
+        .map(|()| format!("{:016x}", generate_seed()))
+        .concat()
+}
+
+/// Returns a configuration in which `NodeLayout::build_config` replaces the ID, the paths and the addresses.
+fn build_template(world_id: WorldId, seeds: Vec<SeedPeer>, bootstrap_token: String) -> NodeConfig {
+    let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+    NodeConfig {
+        peer: Some(PeerConfig {
+            listen_address,
+            advertised_address: None,
+            seeds,
+        }),
+        http: Some(HttpConfig {
+            bootstrap_token: Some(bootstrap_token),
+            ..HttpConfig::new(listen_address, String::new())
+        }),
+        ..NodeConfig::new(world_id, NodeId(0), "")
+    }
+}
+
 impl ClusterLayout {
     /// Generates a world ID, a token and a certificate authority for `nodes`.
     pub fn new(nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
         if matches!(nodes.len(), 0 | 2) {
             return Err(LayoutError::InvalidNodeCount(nodes.len()));
         }
-        let token = [(); 4]
-            .map(|()| format!("{:016x}", generate_seed()))
-            .concat();
         Ok(Self {
             world_id: generate_world_id(),
-            token,
+            token: generate_token(),
             authority: CertificateAuthority::generate()?,
             nodes,
         })
@@ -162,20 +192,7 @@ impl ClusterLayout {
         directory: &Path,
         mut edit_config: impl FnMut(&mut NodeConfig),
     ) -> Result<Vec<NodeConfig>, LayoutError> {
-        // `NodeLayout::build_config` replaces the ID, the paths and the addresses.
-        let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        let template = NodeConfig {
-            peer: Some(PeerConfig {
-                listen_address,
-                advertised_address: None,
-                seeds: self.select_seeds(),
-            }),
-            http: Some(HttpConfig {
-                bootstrap_token: Some(self.token.clone()),
-                ..HttpConfig::new(listen_address, String::new())
-            }),
-            ..NodeConfig::new(self.world_id, NodeId(0), "")
-        };
+        let template = build_template(self.world_id, self.select_seeds(), self.token.clone());
         create_directory_atomically(directory, CONFIG_DIRECTORY, |path| {
             let authority = &self.authority;
             let mut paths = write_private_files(
@@ -333,6 +350,7 @@ pub fn build_cluster_file(token: &str, configs: &[NodeConfig]) -> Result<Cluster
             .find_map(|config| config.successor.as_ref()?.world_ids.last())
             .map(WorldId::to_string),
         nodes: nodes.collect(),
+        hosts: Vec::new(),
     })
 }
 

@@ -37,6 +37,8 @@ pub(super) enum ConnectionError {
     DuplicateIdentity(NodeId),
     #[error("node {0} was removed from the cluster; stop its process")]
     RemovedNode(NodeId),
+    #[error("the queue of unsent packets is full")]
+    FullQueue,
     #[error("the peer refused the connection: {0:?}")]
     Refused(String),
 }

@@ -5,6 +5,7 @@
 //! and both use the connection with the highest one. A dialer with the lower ID first identifies
 //! itself with a hello of generation 0, so that the acceptor knows which side it is.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mio::Token;
@@ -13,7 +14,8 @@ use zinc_flux_replication::{LogId, NodeId};
 use super::Transport;
 use super::connection::Phase;
 use super::error::ConnectionError;
-use super::message::{Control, Hello};
+use super::message::{Control, Hello, Message};
+use super::sessions::HostConnection;
 use crate::certificates::verify_node_name;
 
 impl Transport {
@@ -78,15 +80,50 @@ impl Transport {
         Ok(())
     }
 
+    /// Passes the connection `token`, on which a host has opened a session, to `host_connections`.
+    pub(super) fn release_host_connection(
+        &mut self,
+        token: Token,
+        versions: &RangeInclusive<u32>,
+        messages: Vec<Message>,
+    ) -> Result<(), ConnectionError> {
+        let is_unauthenticated = self.unauthenticated_tokens.contains(&token);
+        if !is_unauthenticated || self.host_connections.is_none() {
+            return Err(ConnectionError::UnexpectedMessage);
+        }
+        self.verify_versions(versions)?;
+        let socket = &mut self
+            .connections
+            .get_mut(&token)
+            .expect("it is open")
+            .stream
+            .socket;
+        self.registry.deregister(socket)?;
+        self.unauthenticated_tokens.remove(&token);
+        let connection = self.connections.remove(&token).expect("it is open");
+        self.host_connections
+            .get_or_insert_default()
+            .push(HostConnection {
+                token,
+                connection,
+                messages,
+            });
+        Ok(())
+    }
+
+    fn verify_versions(&self, versions: &RangeInclusive<u32>) -> Result<(), ConnectionError> {
+        let supported = &self.hello.versions;
+        if versions.start() > supported.end() || versions.end() < supported.start() {
+            let (actual, supported) = (versions.clone(), supported.clone());
+            return Err(ConnectionError::IncompatibleVersions { actual, supported });
+        }
+        Ok(())
+    }
+
     fn verify_hello(&self, token: Token, hello: &Hello) -> Result<(), ConnectionError> {
         let connection = &self.connections[&token];
         let local = &self.hello;
-        if hello.versions.start() > local.versions.end()
-            || hello.versions.end() < local.versions.start()
-        {
-            let (actual, supported) = (hello.versions.clone(), local.versions.clone());
-            return Err(ConnectionError::IncompatibleVersions { actual, supported });
-        }
+        self.verify_versions(&hello.versions)?;
         verify_node_name(connection.stream.get_peer_certificate()?, hello.node_id)?;
         if self.ancestor_ids.contains(&hello.world_id) {
             return Err(ConnectionError::SalvagedWorld(hello.world_id));

@@ -30,7 +30,7 @@ pub(super) const MAX_IDLE_CONNECTION_COUNT: usize = 56;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// An idle connection has at most a round trip of packets in flight when it is retired.
 const SURPLUS_RETIREMENT_TIMEOUT: Duration = Duration::from_millis(500);
-const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub(super) const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// The consecutive failures after which an unreachable peer is logged, and how often.
@@ -260,12 +260,17 @@ impl Transport {
         if self.acquire_warning_permit(now) {
             tracing::warn!(address = %connection.remote_address, %error, "a peer connection was refused");
         }
-        connection.stream.push_control(&match error {
+        let explanation = match error {
             ConnectionError::Refused(_) => return,
-            ConnectionError::RemovedNode(_) => Control::Removal(self.access_version),
-            ConnectionError::SalvagedWorld(_) => Control::Succession,
-            _ => Control::Refusal(error.to_string()),
-        });
+            // TLS has queued an alert, and accepts no further message.
+            ConnectionError::Tls(_) if connection.stream.is_handshaking() => None,
+            ConnectionError::RemovedNode(_) => Some(Control::Removal(self.access_version)),
+            ConnectionError::SalvagedWorld(_) => Some(Control::Succession),
+            _ => Some(Control::Refusal(error.to_string())),
+        };
+        if let Some(control) = explanation {
+            connection.stream.push_control(&control);
+        }
         // The connection closes whether or not the explanation is delivered.
         let _ = connection.stream.write_messages(&mut Vec::new(), || None);
     }

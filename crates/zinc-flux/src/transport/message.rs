@@ -20,6 +20,8 @@ pub(super) const WIRE_VERSIONS: RangeInclusive<u32> = 5..=5;
 pub(super) const HEADER_BYTES: usize = 4;
 
 const MAX_CONTROL_BYTES: usize = 1024;
+/// The limit of a host's first packet, which holds its token.
+const MAX_OPENING_PACKET_BYTES: usize = 64 << 10;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
 /// Each growth copies the payload under the node's lock, so a message of 32 MiB needs only one.
 const GROWTH_FACTOR: usize = 32;
@@ -51,6 +53,8 @@ pub(super) enum Control {
     Removal(LogId),
     /// Refuses a node of a world that the sender's world succeeds.
     Succession,
+    /// A remote host's first message, in place of a hello, with its wire versions.
+    OpenSession(RangeInclusive<u32>),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -104,7 +108,8 @@ impl OutboundMessage {
 pub(super) struct MessageDecoder {
     header: BytesMut,
     payload: BytesMut,
-    has_decoded_hello: bool,
+    /// It rises when the sender has introduced itself.
+    pub max_packet_bytes: usize,
 }
 
 impl MessageDecoder {
@@ -121,10 +126,10 @@ impl MessageDecoder {
                 u32::from_le_bytes(self.header[..].try_into().expect("the header is complete"));
             let is_control = header & CONTROL_FLAG != 0;
             let length = (header & !CONTROL_FLAG) as usize;
-            let max_length = if is_control || !self.has_decoded_hello {
+            let max_length = if is_control {
                 MAX_CONTROL_BYTES
             } else {
-                MAX_PACKET_BYTES
+                self.max_packet_bytes.max(MAX_CONTROL_BYTES)
             };
             if length > max_length {
                 return Err(ConnectionError::OversizedMessage { length, max_length });
@@ -153,7 +158,11 @@ impl MessageDecoder {
             }
             messages.push(if is_control {
                 let control = postcard::from_bytes(&payload)?;
-                self.has_decoded_hello |= matches!(control, Control::Hello(_));
+                match control {
+                    Control::Hello(_) => self.max_packet_bytes = MAX_PACKET_BYTES,
+                    Control::OpenSession(_) => self.max_packet_bytes = MAX_OPENING_PACKET_BYTES,
+                    _ => {}
+                }
                 Message::Control(control)
             } else {
                 Message::Packet(payload.into())
@@ -210,7 +219,7 @@ mod tests {
     #[test]
     fn reuses_memory_only_after_its_packet_is_dropped() {
         let mut decoder = MessageDecoder {
-            has_decoded_hello: true,
+            max_packet_bytes: MAX_PACKET_BYTES,
             ..MessageDecoder::default()
         };
         let mut spare_buffer = BytesMut::new();
@@ -253,7 +262,7 @@ mod tests {
 
         #[test]
         fn bounds_allocation_for_arbitrary_input(input in vec(any::<u8>(), 0..64)) {
-            let mut decoder = MessageDecoder { has_decoded_hello: true, ..MessageDecoder::default() };
+            let mut decoder = MessageDecoder { max_packet_bytes: MAX_PACKET_BYTES, ..MessageDecoder::default() };
             let _ = decoder.decode(&input, &mut BytesMut::new(), &mut Vec::new());
             prop_assert!(decoder.payload.capacity() <= MAX_PREALLOCATED_BYTES);
         }

@@ -13,6 +13,7 @@ mod message;
 mod peer;
 mod polling;
 mod resolver;
+pub(crate) mod sessions;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use self::filter::DelayQueue;
 use self::message::{Control, Hello, Message, WIRE_VERSIONS};
 use self::peer::Peer;
 use self::polling::PolledSockets;
+use self::sessions::{HostConnection, SessionEvent};
 use crate::certificates::Credentials;
 use crate::environment::generate_seed;
 use crate::listener::Listener;
@@ -58,6 +60,7 @@ pub(crate) enum TransportEvent {
     Removal(LogId),
     /// A peer runs a successor of this node's world.
     Succession,
+    Session(Token, SessionEvent),
 }
 
 pub(crate) struct Transport {
@@ -67,6 +70,8 @@ pub(crate) struct Transport {
     pub credentials: Credentials,
     /// The worlds that this node's world succeeds. Their nodes are told so.
     pub ancestor_ids: Vec<WorldId>,
+    /// The connections of remote hosts that await their session table. `None` refuses hosts.
+    pub host_connections: Option<Vec<HostConnection>>,
     /// The nodes that are refused, and the access version of the view that listed them.
     removed_nodes: Vec<NodeId>,
     access_version: LogId,
@@ -124,6 +129,7 @@ impl Transport {
             },
             credentials,
             ancestor_ids: Vec::new(),
+            host_connections: None,
             removed_nodes: Vec::new(),
             access_version: LogId::default(),
             registry: registry.try_clone()?,
@@ -315,10 +321,9 @@ impl Transport {
             return Ok(());
         }
         // Registering again queues another event for the unread bytes.
-        let connection = self
-            .connections
-            .get_mut(&event.token)
-            .expect("the connection is open");
+        let Some(connection) = self.connections.get_mut(&event.token) else {
+            return Ok(());
+        };
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registry = if connection.is_polled {
             self.polled_sockets.poll.registry()
@@ -347,6 +352,11 @@ impl Transport {
                 self.events
                     .extend(connection.peer_id.map(TransportEvent::Activity));
             }
+        }
+        if let Some(Message::Control(Control::OpenSession(versions))) = messages.first() {
+            let versions = versions.clone();
+            self.release_host_connection(token, &versions, messages.split_off(1))?;
+            return Ok(byte_count);
         }
         for message in messages.drain(..) {
             self.handle_message(now, token, message)?;
@@ -386,7 +396,7 @@ impl Transport {
                 self.handle_hello(now, token, &hello)?
             }
             (Phase::Connecting | Phase::Handshaking, _)
-            | (_, Message::Control(Control::Hello(_))) => {
+            | (_, Message::Control(Control::Hello(_) | Control::OpenSession(_))) => {
                 return Err(ConnectionError::UnexpectedMessage);
             }
             (Phase::Contending, _) | (_, Message::Control(Control::Pong)) => {}

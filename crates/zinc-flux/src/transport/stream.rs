@@ -42,6 +42,14 @@ impl MessageStream {
         chain.first().ok_or(rustls::Error::NoCertificatesPresented)
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
+    pub fn set_max_packet_bytes(&mut self, byte_count: usize) {
+        self.decoder.max_packet_bytes = byte_count;
+    }
+
     pub fn has_partial_message(&self) -> bool {
         self.decoder.has_partial_message()
     }

@@ -56,11 +56,8 @@ impl Network {
     }
 
     fn load_credentials(&self, index: u32) -> Credentials {
-        Credentials::load(
-            self.configs[index as usize].tls.as_ref().unwrap(),
-            NodeId(index),
-        )
-        .unwrap()
+        let config = &self.configs[index as usize];
+        Credentials::load_for_node(config).unwrap().unwrap()
     }
 
     fn add_endpoint(&mut self, node_index: u32, credentials: Credentials) {
@@ -340,7 +337,8 @@ fn refuses_wildcard_certificate() {
         std::fs::write(&tls.certificate_file, certificate.certificate_pem).unwrap();
         std::fs::write(&tls.private_key_file, certificate.private_key_pem).unwrap();
     }
-    assert!(Credentials::load(network.configs[1].tls.as_ref().unwrap(), NodeId(2)).is_err());
+    let tls = network.configs[1].tls.as_ref().unwrap();
+    assert!(Credentials::load(tls, NodeId(2), Default::default()).is_err());
     network.endpoints[0].transport.credentials = network.load_credentials(0);
     network.add_endpoint(2, network.load_credentials(1));
     network.check_refusal();

@@ -33,8 +33,14 @@ pub async fn execute_salvage_request(
     let node = &session.server.node;
     let build_response = node
         .apply_input(FlushMode::Immediate, |state, now| {
-            state.core.handle_salvage_request(now, request)
+            Some(
+                state
+                    .core
+                    .as_node_mut()?
+                    .handle_salvage_request(now, request),
+            )
         })
+        .flatten()
         .ok_or_else(|| ApiError::from_unavailable("the node has stopped"))?;
     let ancestor_ids = node.get_config().ancestor_ids.clone();
     let encode_response = move || {
