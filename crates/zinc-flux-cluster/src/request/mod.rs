@@ -54,6 +54,20 @@ enum RequestMessage<Body = AnyRequest, Outcome = RequestResult> {
         id: RequestId,
         result: Outcome,
     },
+    /// Is retransmitted instead of a large request, whose copies would add to the cause of the delay.
+    Query {
+        id: RequestId,
+        attempt_number: u32,
+    },
+    /// Answers a query or a copy of a request whose handler has not responded.
+    InProgress {
+        id: RequestId,
+    },
+    /// Answers a query: the request or its response was lost.
+    Missing {
+        id: RequestId,
+        attempt_number: u32,
+    },
 }
 
 type BorrowedMessage<'a> = RequestMessage<&'a AnyRequest, &'a RequestResult>;

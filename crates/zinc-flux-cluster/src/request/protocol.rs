@@ -38,6 +38,18 @@ impl Context {
                 );
             }
             RequestMessage::Response { id, result } => self.handle_response(from, id, result),
+            RequestMessage::Query { id, attempt_number } => {
+                if !self.answer_duplicate(ReplyTo { node: from, id }) {
+                    self.send_request_message(
+                        from,
+                        &RequestMessage::Missing { id, attempt_number },
+                    );
+                }
+            }
+            RequestMessage::InProgress { id } => self.confirm_request(from, id),
+            RequestMessage::Missing { id, attempt_number } => {
+                self.resend_missing_request(from, id, attempt_number);
+            }
         }
         Ok(())
     }

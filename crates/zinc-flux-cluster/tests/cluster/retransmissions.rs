@@ -8,7 +8,7 @@ use zinc_flux_ledger::{
     AccountId, AssetSelection, Command, CommandError, CommandKey, CommandReply, Operation,
 };
 
-use crate::harness::TestCluster;
+use crate::harness::{SlowPath, TestCluster};
 use crate::player::{PLAYER, REGION_0, expect_variant, mine_ore};
 
 type BatchResults = Vec<Result<CommandReply, CommandError>>;
@@ -242,4 +242,27 @@ fn retry_of_a_partial_batch_finishes_on_a_node_that_knew_no_term() {
         wait_for_results(&mut cluster, id)
     });
     assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
+#[test]
+fn large_batch_is_sent_again_only_if_it_was_lost() {
+    const VALUE_BYTES: usize = 16 << 10;
+    for (is_lost, expected_copy_count) in [(false, 1), (true, 2)] {
+        let mut cluster = TestCluster::with_world(5, 1, 1.0);
+        let node = find_forwarding_node(&mut cluster);
+        cluster.nodes[node as usize].slow_paths =
+            (0..5).map(|peer| (peer, SlowPath::default())).collect();
+        for node in &mut cluster.nodes {
+            node.sync_latency = Duration::from_millis(900);
+        }
+        let commands = build_batch(&cluster, [build_put(None, "key", &[7; VALUE_BYTES])]);
+        cluster.nodes[node as usize].partition_index = u32::from(is_lost);
+        let id = submit_batch(&mut cluster, node, commands);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.nodes[node as usize].partition_index = 0;
+        assert!(wait_for_results(&mut cluster, id)[0].is_ok());
+        let paths = cluster.nodes[node as usize].slow_paths.values();
+        let byte_count: usize = paths.map(|path| path.sent_byte_count).sum();
+        assert_eq!(byte_count / VALUE_BYTES, expected_copy_count);
+    }
 }

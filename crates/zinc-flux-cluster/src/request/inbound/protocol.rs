@@ -1,6 +1,5 @@
 //! Accepts requests, and sends their responses.
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use zinc_flux_replication::GroupId;
@@ -55,22 +54,40 @@ impl Context {
     }
 
     pub(in crate::request) fn accept_request(&mut self, inbound: InboundRequest, is_resent: bool) {
-        let requests = &mut self.inbound_requests;
-        if (requests.payload_deadlines.get(&inbound.reply_to))
-            .is_some_and(|&(deadline, _)| self.now.monotonic < deadline)
-        {
+        let reply_to = inbound.reply_to;
+        if self.answer_duplicate(reply_to) {
             return;
         }
-        if let Some(result) = requests.cached_responses.get(&inbound.reply_to).cloned() {
-            self.send_response(inbound.reply_to, &result);
-        } else if let Entry::Vacant(entry) = requests.in_progress.entry(inbound.reply_to) {
-            entry.insert(is_resent || requests.partial_batches.contains(&inbound.reply_to));
-            if requests.in_progress.len() > MAX_IN_PROGRESS_COUNT {
-                self.respond(inbound.reply_to, Err(RequestError::Overloaded));
-            } else {
-                requests.queue.push_back(inbound);
-            }
+        let requests = &mut self.inbound_requests;
+        let is_resent = is_resent || requests.partial_batches.contains(&reply_to);
+        requests.in_progress.insert(reply_to, is_resent);
+        if requests.in_progress.len() > MAX_IN_PROGRESS_COUNT {
+            self.respond(reply_to, Err(RequestError::Overloaded));
+        } else {
+            requests.queue.push_back(inbound);
         }
+    }
+
+    /// Returns whether this node still knows the request of `reply_to`, and tells its origin if so.
+    pub(in crate::request) fn answer_duplicate(&mut self, reply_to: ReplyTo) -> bool {
+        let requests = &self.inbound_requests;
+        if (requests.payload_deadlines.get(&reply_to))
+            .is_some_and(|&(deadline, _)| self.now.monotonic < deadline)
+        {
+            return true;
+        }
+        if let Some(result) = requests.cached_responses.get(&reply_to).cloned() {
+            self.send_response(reply_to, &result);
+            return true;
+        }
+        let is_in_progress = requests.is_in_progress(reply_to);
+        if is_in_progress && reply_to.node != self.config.node_id {
+            self.send_request_message(
+                reply_to.node,
+                &RequestMessage::InProgress { id: reply_to.id },
+            );
+        }
+        is_in_progress
     }
 
     fn send_response(&mut self, reply_to: ReplyTo, result: &RequestResult) -> usize {

@@ -76,6 +76,10 @@ struct PendingRequest {
     /// Consecutive transmissions to `target` without a reply.
     unanswered_count: u32,
     target: Option<NodeId>,
+    /// The attempt that last sent the request to `target`, if it is too large to be repeated.
+    large_copy_number: Option<u32>,
+    /// Whether `target` has reported the request as in progress since the latest timer.
+    is_confirmed: bool,
 }
 
 impl PendingRequest {

@@ -21,23 +21,8 @@ use crate::message::{
 use crate::request::removal::redirect_to_heir;
 use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_transfer_duration};
 
-/// A larger batch of deliveries is sent to each target once. Copies would queue behind it on a slow path.
-const MAX_RETRANSMITTED_BATCH_BYTES: usize = 8 << 10;
-
-/// Returns what is retransmitted instead of a large batch. Its receipt shows whether the batch was lost.
-fn build_delivery_probe(request: &AnyRequest) -> Option<AnyRequest> {
-    let AnyRequest::Region(region, AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch))) =
-        request
-    else {
-        return None;
-    };
-    (batch.measure_bytes() > MAX_RETRANSMITTED_BATCH_BYTES).then(|| {
-        AnyRequest::Region(
-            *region,
-            RegionPeerRequest::Deliver(batch.build_probe()).into(),
-        )
-    })
-}
+/// A larger request is sent to a target again only after that has answered a query with `Missing`.
+const MAX_REPEATED_BYTES: usize = 512;
 
 /// Returns how much later `request`, of `byte_count` bytes, is retransmitted than an empty one.
 fn estimate_transfer_duration(
@@ -46,7 +31,8 @@ fn estimate_transfer_duration(
     copy_count: u32,
 ) -> Duration {
     match request {
-        // These can hold a whole region, so a needless copy blocks a path for seconds.
+        // These can hold a whole region, so a needless copy blocks a path for seconds. A query may
+        // overtake them on a detour.
         AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_)))
         | AnyRequest::Control(AnyControlRequest::Peer(PeerRequest::StageRegion(_))) => {
             estimate_slow_transfer_duration(byte_count, copy_count)
@@ -130,6 +116,8 @@ impl Context {
             outstanding_count: 0,
             unanswered_count: 0,
             target: None,
+            large_copy_number: None,
+            is_confirmed: false,
         };
         if let Some(group) = pending.get_group() {
             requests.by_group.insert((group, id));
@@ -183,8 +171,13 @@ impl Context {
             }
             // The first redirect already names the leader, or subscribes to its election.
             let is_first_redirect = pending.target.is_none() && pending.attempt_count == 1;
-            let target = pending.target;
-            if let Some(group) = pending.get_group().filter(|_| !is_first_redirect) {
+            // A target that holds the request is only slow, and searches would slow it further.
+            let is_confirmed = std::mem::take(&mut pending.is_confirmed);
+            let target = pending.target.filter(|_| !is_confirmed);
+            if let Some(group) = pending
+                .get_group()
+                .filter(|_| !is_first_redirect && !is_confirmed)
+            {
                 self.query_route(group);
             }
             if let Some(peer) = target {
@@ -266,6 +259,31 @@ impl Context {
         }
     }
 
+    /// Records that `from` is working on the request `id`.
+    pub(in crate::request) fn confirm_request(&mut self, from: NodeId, id: RequestId) {
+        if let Some(pending) = self.outbound_requests.pending.get_mut(&id) {
+            pending.is_confirmed |= pending.target == Some(from);
+        }
+    }
+
+    /// Sends the request `id` again, unless a copy has followed the query `attempt_number`.
+    pub(in crate::request) fn resend_missing_request(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        attempt_number: u32,
+    ) {
+        if let Some(pending) = self.outbound_requests.pending.get_mut(&id)
+            && pending.target == Some(from)
+            && (pending
+                .large_copy_number
+                .take_if(|number| *number < attempt_number))
+            .is_some()
+        {
+            self.transmit_request(id);
+        }
+    }
+
     /// Fails the request `id`, or addresses it to the heir, if its region has been removed.
     fn follow_removal(&mut self, id: RequestId) {
         let requests = &mut self.outbound_requests;
@@ -311,7 +329,8 @@ impl Context {
             Destination::Leader(group) => self.routes.get_target(group),
         };
         if target != pending.target {
-            pending.unanswered_count = 0;
+            (pending.unanswered_count, pending.large_copy_number) = (0, None);
+            pending.is_confirmed = false;
         }
         pending.target = target;
         // A leader also answers `NotLeader` for a record that its successor commits.
@@ -334,12 +353,11 @@ impl Context {
             let is_in_progress = self.inbound_requests.is_in_progress(ReplyTo { node, id });
             local_request = (!is_in_progress).then(|| pending.request.clone());
             pending.outstanding_count += u32::from(local_request.is_some());
+        } else if let Some(peer) = target.filter(|_| pending.large_copy_number.is_some()) {
+            let attempt_number = pending.attempt_count;
+            self.send_request_message(peer, &RequestMessage::Query { id, attempt_number });
         } else if let Some(peer) = target {
             pending.outstanding_count += 1;
-            let is_repeated = pending.unanswered_count > 1;
-            let probe = is_repeated
-                .then(|| build_delivery_probe(&pending.request))
-                .flatten();
             let batch_term = group
                 .filter(|_| !is_resent && has_ordered_commands(&pending.request))
                 .map(|group| self.routes.get_leader_term(group));
@@ -348,11 +366,13 @@ impl Context {
                 group,
                 is_resent,
                 batch_term,
-                request: probe.as_ref().unwrap_or(&pending.request),
+                request: &pending.request,
             };
             let byte_count = self.send_request_message(peer, &message);
+            pending.large_copy_number =
+                (byte_count > MAX_REPEATED_BYTES).then_some(pending.attempt_count);
             delay +=
-                estimate_transfer_duration(&pending.request, byte_count, pending.unanswered_count);
+                estimate_transfer_duration(&pending.request, byte_count, pending.outstanding_count);
         }
         let start_time = self.now.monotonic
             + target.map_or(Duration::ZERO, |peer| self.get_relay_allowance(peer));
