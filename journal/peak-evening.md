@@ -69,3 +69,4 @@ The collapse needs the full size, because the directory's and the registry's tra
 4. Which messages make up the 634,000 per second at 600 commands/s, and which of them begin the collapse?
 5. Which of the conditions of a repair holds for the thousands of repairs?
 6. Does the world run once the moves off slow machines are switched off?
+7. With the changes that answers 4 to 6 suggest, does the launch end, and does the world pass the checker with its faults? What is the largest gap then?
