@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use utoipa::openapi::{RefOr, Schema};
 
 use crate::{
     AccountKey, Amount, Amounts, CommandKey, DEFAULT_OFFER_TIMEOUT_S, EntrySelector, NoticeKind,
@@ -170,6 +171,8 @@ pub enum Operation {
         amounts: Amounts,
         entries: Vec<String>,
     },
+    /// Another form of the command's `memo`. It may only follow all other operations.
+    Memo { text: String },
 }
 
 fn get_default_timeout_s() -> u32 {
@@ -182,6 +185,17 @@ fn get_default_timeout_s() -> u32 {
 pub struct CommandRequest {
     /// The steps, which take effect together or not at all.
     pub operations: Vec<Operation>,
+    /// Text of 1 to 256 bytes that the feed and the history keep. It counts as one operation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memo: Option<String>,
+}
+
+impl CommandRequest {
+    /// Returns the operations, followed by the memo.
+    pub fn into_operations(mut self) -> Vec<Operation> {
+        (self.operations).extend(self.memo.map(|text| Operation::Memo { text }));
+        self.operations
+    }
 }
 
 /// The result of a committed command. A retry returns the same document.
@@ -214,20 +228,65 @@ pub struct BatchRequest {
 }
 
 /// A command with its region and idempotency key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "CommandDocument")]
 pub struct Command {
     /// The region that executes the command.
     pub region: u32,
     /// A UUIDv7, which retries reuse.
-    #[schema(value_type = String, format = "uuid")]
-    #[serde(deserialize_with = "deserialize_key")]
     pub key: CommandKey,
-    /// The steps, which take effect together or not at all.
+    /// The steps, which take effect together or not at all. The last may be a [memo](Operation::Memo).
     pub operations: Vec<Operation>,
 }
 
+/// A command with its region and idempotency key.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CommandDocument {
+    /// The region that executes the command.
+    region: u32,
+    /// A UUIDv7, which retries reuse.
+    #[schema(value_type = String, format = "uuid")]
+    #[serde(deserialize_with = "deserialize_key")]
+    key: CommandKey,
+    /// The steps, which take effect together or not at all.
+    operations: Vec<Operation>,
+    /// Text of 1 to 256 bytes that the feed and the history keep. It counts as one operation.
+    #[serde(default)]
+    memo: Option<String>,
+}
+
+impl From<CommandDocument> for Command {
+    fn from(document: CommandDocument) -> Self {
+        let (operations, memo) = (document.operations, document.memo);
+        Self {
+            region: document.region,
+            key: document.key,
+            operations: CommandRequest { operations, memo }.into_operations(),
+        }
+    }
+}
+
+impl utoipa::PartialSchema for Command {
+    fn schema() -> RefOr<Schema> {
+        CommandDocument::schema()
+    }
+}
+
+impl ToSchema for Command {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        CommandDocument::schemas(schemas);
+    }
+}
+
 impl Command {
+    /// Returns the command with `memo`, which the feed and the history keep.
+    #[must_use]
+    pub fn with_memo(mut self, memo: impl Into<String>) -> Self {
+        self.operations.push(Operation::Memo { text: memo.into() });
+        self
+    }
+
     /// Returns the command's share of [`MAX_BATCH_GET_COUNT`](crate::limits::MAX_BATCH_GET_COUNT).
     pub fn count_gets(&self) -> usize {
         let is_get = |operation: &&Operation| matches!(operation, Operation::Get { .. });

@@ -4,6 +4,7 @@
 //! types refuse unknown fields, so that a misspelled precondition is never ignored.
 
 mod admin;
+mod archive_status;
 mod audit;
 pub mod binary;
 mod cluster_file;
@@ -21,6 +22,7 @@ mod trade;
 mod upgrade;
 
 pub use admin::*;
+pub use archive_status::*;
 pub use audit::*;
 pub use cluster_file::*;
 pub use command::*;

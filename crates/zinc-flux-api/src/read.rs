@@ -176,6 +176,9 @@ pub struct FeedEntry {
     pub caller: String,
     /// The steps.
     pub operations: Vec<Operation>,
+    /// The command's memo, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memo: Option<String>,
     /// Why the command had no effect; absent if it was applied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,

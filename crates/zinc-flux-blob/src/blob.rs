@@ -108,6 +108,11 @@ impl Blob {
         self.len() == 0
     }
 
+    /// Returns whether another clone of this handle exists.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     /// Returns the contents if they are in memory. It never waits for a disk.
     pub fn get_resident(&self) -> Option<Bytes> {
         match self.get_contents() {

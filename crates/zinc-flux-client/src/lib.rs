@@ -4,6 +4,7 @@
 //! retries with the same key, so that a command takes effect at most once.
 //! Start with [`Client::new`] and [`Client::execute_operations`].
 
+mod account_history;
 mod account_reads;
 mod admin;
 mod commands;

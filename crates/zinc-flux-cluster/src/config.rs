@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::WorldId;
+use zinc_flux_ledger::{RetentionLimits, WorldId};
 use zinc_flux_replication::NodeId;
 
 use crate::admission::AdmissionConfig;
@@ -89,6 +89,10 @@ pub struct CoreConfig {
     pub min_packed_account_bytes: usize,
     /// The state bytes up to which a region lets others carry accounts to it.
     pub max_carry_state_bytes: usize,
+    /// What a region that this node makes record its history retains for the archive.
+    pub history_limits: RetentionLimits,
+    /// The size of the new segments of history and of feeds from which a job writes them.
+    pub max_resident_segment_bytes: usize,
     /// The limits on waiting commands, and on the work per call.
     pub admission: AdmissionConfig,
 }
@@ -120,6 +124,8 @@ impl CoreConfig {
             max_whole_snapshot_bytes: 1 << 20,
             min_packed_account_bytes: 1 << 20,
             max_carry_state_bytes: zinc_flux_ledger::limits::MAX_REGION_STATE_BYTES,
+            history_limits: RetentionLimits::HISTORY,
+            max_resident_segment_bytes: 32 << 20,
             admission: AdmissionConfig::default(),
             audit_interval: Some(Duration::from_secs(60)),
         }

@@ -18,7 +18,7 @@ use crate::event::{HostEvent, HostEventKind};
 use crate::host_sessions::HostSessions;
 use crate::legacy::SealRecords;
 use crate::metrics::CoreMetrics;
-use crate::region::{AccountCache, AccountJobs};
+use crate::region::{AccountCache, AccountJobs, RetentionRequests, SegmentJobs};
 use crate::relay::{PathKind, RELAY_CHANNEL, Relay};
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
@@ -80,6 +80,8 @@ pub(crate) struct Context {
     pub(crate) events: VecDeque<HostEvent>,
     pub(crate) account_cache: AccountCache,
     pub(crate) account_jobs: AccountJobs,
+    pub(crate) segment_jobs: SegmentJobs,
+    pub(crate) retention_requests: RetentionRequests,
     pub(crate) metrics: CoreMetrics,
 }
 

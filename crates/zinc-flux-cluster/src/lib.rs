@@ -50,7 +50,7 @@ pub use message::{
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
 pub use region::{
-    BackgroundJob, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
+    BackgroundJob, HistoryScan, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
 };
 pub use remote_host::{HostConfig, HostCore};
 pub use request::MAX_PENDING_REQUEST_COUNT;

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    MAX_ASSET_ENTRY_COUNT, MAX_COMMAND_STATE_BYTES, MAX_NAME_BYTES, MAX_OFFER_TIMEOUT_S,
-    MAX_OPERATION_COUNT, MAX_QUANTITY_COUNT, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
+    MAX_ASSET_ENTRY_COUNT, MAX_COMMAND_STATE_BYTES, MAX_MEMO_BYTES, MAX_NAME_BYTES,
+    MAX_OFFER_TIMEOUT_S, MAX_OPERATION_COUNT, MAX_QUANTITY_COUNT, MAX_STATE_KEY_BYTES,
+    MAX_STATE_VALUE_BYTES,
 };
 use crate::{
     AcceptedTerms, Account, AccountId, AssetSelection, Assets, CommandKey, Notice, OfferId,
@@ -123,6 +124,8 @@ pub enum Operation {
         offer: OfferId,
         terms: Box<AcceptedTerms>,
     },
+    /// Text that the feed and the history keep with the command. It may only follow all other operations.
+    Memo(String),
 }
 
 /// An atomic list of operations with an idempotency key.
@@ -136,7 +139,27 @@ pub struct Command {
     pub operations: Vec<Operation>,
 }
 
+/// Returns the memo among the `operations` of a valid command.
+pub(crate) fn find_memo(operations: &[Operation]) -> Option<&str> {
+    match operations.last()? {
+        Operation::Memo(memo) => Some(memo),
+        _ => None,
+    }
+}
+
 impl Command {
+    /// Returns the command with `memo`, which the feed and the history keep.
+    #[must_use]
+    pub fn with_memo(mut self, memo: impl Into<String>) -> Self {
+        self.operations.push(Operation::Memo(memo.into()));
+        self
+    }
+
+    /// Returns the command's memo, if it has one.
+    pub fn get_memo(&self) -> Option<&str> {
+        find_memo(&self.operations)
+    }
+
     /// Returns whether the command, with `outcome`, applied a source or a sink.
     pub(crate) fn changes_totals(&self, outcome: &CommandOutcome) -> bool {
         matches!(outcome, CommandOutcome::Applied { .. })
@@ -155,7 +178,7 @@ impl Command {
             MAX_OPERATION_COUNT,
         )?;
         let mut value_bytes = 0;
-        for operation in &self.operations {
+        for (index, operation) in self.operations.iter().enumerate() {
             match operation {
                 Operation::Source { reason, .. } | Operation::Sink { reason, .. } => {
                     check_size("reason length", reason.len(), 1, MAX_NAME_BYTES)?;
@@ -199,6 +222,15 @@ impl Command {
                     check_asset_sizes(amounts.len(), entries.keys())?;
                     check_assets(&terms.take)?;
                     value_bytes += (entries.values().map(|entry| entry.value.len())).sum::<usize>();
+                }
+                Operation::Memo(memo) => {
+                    check_size("memo length", memo.len(), 1, MAX_MEMO_BYTES)?;
+                    if index == 0 || index + 1 < self.operations.len() {
+                        let cause = format!(
+                            "the memo at index {index} must be the last of at least two operations"
+                        );
+                        return Err(CommandError::InvalidOperation { cause });
+                    }
                 }
                 Operation::Notice(_) => {
                     let cause = "a notice appears only in the feed".to_owned();

@@ -13,8 +13,10 @@
 //! | [`LinkInbox`] | The exchange, or a remote host | What the frames have delivered to the leader |
 //! | [`RecordValidator`] | A storage leader | Checks a remote host's records before they are proposed |
 
+mod account_history;
 pub mod audit;
 mod balances;
+mod block;
 mod codec;
 mod command;
 mod command_batch;
@@ -40,6 +42,10 @@ mod trade;
 mod validation;
 pub mod world;
 
+pub use account_history::{
+    Counterparty, HistoryBatch, HistoryCause, HistoryChunk, HistoryEntry, HistoryRequest,
+    HistoryVerifier, HistoryViolation,
+};
 pub use balances::Balances;
 pub use codec::{DecodeError, FORMAT_VERSION, mix_bits};
 pub use command::*;
@@ -62,11 +68,12 @@ pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{
     AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence, AccountState,
     AccountTable, AccountTrace, AppliedRecord, Arrival, BorderState, Cut, CutError, CutMarker,
-    DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts, EvictedCommands, FrozenFeeds,
-    HaltCause, HistoryContext, HistoryReceipts, KnownAccount, LazyReport, LazySnapshot, Lease,
-    LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError, Occupancy,
-    PackedAccounts, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState,
-    Removal, SettledCut, StepPosition, StreamId,
+    DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts, FeedSelection, FrozenFeeds,
+    FrozenHistory, HaltCause, HistoryAction, HistoryBacklog, HistoryContext, HistoryReceipts,
+    HistorySelection, KnownAccount, LazyReport, LazySnapshot, Lease, LinkCounters, MergePayload,
+    Message, MessageKind, MessageScan, MigrationError, Occupancy, PackedAccounts, ParcelId,
+    ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState, Removal, RetentionLimits,
+    SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

@@ -23,6 +23,8 @@ pub const MAX_NAME_BYTES: usize = 64;
 pub const MAX_REASON_COUNT: usize = 1024;
 /// Operations in a command.
 pub const MAX_OPERATION_COUNT: usize = 64;
+/// Bytes in the memo of a command.
+pub const MAX_MEMO_BYTES: usize = 256;
 /// Accounts in a region.
 pub const MAX_ACCOUNT_COUNT: usize = 1 << 24;
 /// Unused claims of account IDs that a region's leader is certain to retain.
@@ -73,6 +75,10 @@ pub const MAX_OFFER_TIMEOUT_S: u32 = 30 * 24 * 3600;
 /// Bytes of the feeds of removed regions that their heir retains.
 pub const MAX_FROZEN_FEED_BYTES: usize = 64 << 20;
 
+/// Bytes of unacknowledged history that a removed region gives to its heir. The removal waits while it
+/// has more, and is refused at its start above half of this.
+pub const MAX_INHERITED_HISTORY_BYTES: u64 = 64 << 20;
+
 /// A region retains each idempotency key for at least this long after its command.
 pub const MIN_KEY_RETENTION_MS: u64 = 10_000;
 /// A region retains a key for this long, unless it exceeds one of the next two limits.
@@ -98,8 +104,14 @@ pub const MAX_RECENT_REMOVAL_COUNT: usize = 1024;
 pub const MAX_FEED_BYTES: usize = 2 << 20;
 /// Bytes of older commands in a region's feed, which are those that applied a source or a sink.
 pub const MAX_FEED_ARCHIVE_BYTES: usize = 4 << 20;
+/// Bytes of earlier commands that a region retains on disk while its feed has readers.
+pub const MAX_FEED_OVERFLOW_BYTES: usize = 256 << 20;
+/// How long it retains each of them, and how long a reader counts after its latest read.
+pub const FEED_READER_RETENTION_MS: u64 = 60_000;
 /// Bytes after which a feed page ends.
 pub const MAX_FEED_PAGE_BYTES: usize = 1 << 20;
+/// Bytes after which a batch of history ends.
+pub const MAX_HISTORY_BATCH_BYTES: usize = 8 << 20;
 /// Recent cuts that a replica retains.
 pub const MAX_CUT_COUNT: usize = 4;
 /// Cuts with a snapshot that a replica retains, however many later cuts it takes.

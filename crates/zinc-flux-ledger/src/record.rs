@@ -262,6 +262,11 @@ pub(crate) enum Event {
     SettleEpochAmong(u64, u32),
     /// All later records, up to the next such event, come from this remote host.
     Lease(Option<crate::HostId>),
+    History(crate::HistoryAction),
+    /// The Unix time of the record's history entries that no command has caused.
+    HistoryTime(u64),
+    /// The feed has a reader.
+    RetainFeed,
 }
 
 impl<'a> Entry<'a> {

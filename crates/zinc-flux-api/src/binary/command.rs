@@ -50,6 +50,7 @@ define_operations! {
     10 => Offer { account, offer, to_account, give, take, give_entries, take_entries, timeout_s }
     11 => AcceptOffer { account, from_account, offer, give, take, give_entries, take_entries }
     12 => CancelOffer { account, offer }
+    13 => Memo { text }
 }
 
 /// Appends the message of `command`.

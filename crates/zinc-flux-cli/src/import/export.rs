@@ -276,7 +276,7 @@ impl RecordWriter<'_> {
             MessageKind::Cancellation { .. } | MessageKind::MissedCancellation { .. } => {
                 return Ok(());
             }
-            MessageKind::Transfer => (None, None),
+            MessageKind::Transfer | MessageKind::TransferWithMemo(_) => (None, None),
             MessageKind::Return => (Some(NoticeKind::TransferReturned), None),
             MessageKind::Settlement { offer, outcome } => (Some(outcome), Some(Integer(offer.0))),
         };

@@ -12,8 +12,9 @@ use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandBatch, CommandError,
     CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
-    HistoryReceipts, KnownAccount, MergePayload, Occupancy, QuantityDefinition, QuantityId,
-    Refusal, RegionId, RegionPhase, StateEntry, TickRate, TopologyStep,
+    FrozenHistory, HistoryAction, HistoryReceipts, KnownAccount, MergePayload, Occupancy,
+    QuantityDefinition, QuantityId, Refusal, RegionId, RegionPhase, StateEntry, TickRate,
+    TopologyStep,
 };
 
 use super::read_batch::{Read, ReadResult};
@@ -117,6 +118,8 @@ pub enum RegionRequest {
     ReadBatch(Vec<Read>),
     /// Like `ExecuteCommands`, which the node converts to this form under its lock.
     ExecuteBatch(Arc<CommandBatch>),
+    /// Changes what the region records and retains for the archive. Returns `Committed`.
+    UpdateHistory(Vec<HistoryAction>),
 }
 
 /// A request that only the control plane or a coordinator may send to a region.
@@ -155,6 +158,8 @@ pub(crate) enum RegionPeerRequest {
     ReadFrozenFeed(RegionId, Box<RegionRequest>),
     /// Makes the leader refuse carries to this full region for a few seconds. Returns `Committed`.
     RefuseCarries(RegionId, Refusal),
+    /// Logs that the feed has a reader. Returns `Committed`.
+    RetainFeed,
 }
 
 /// Anything that a region's leader serves.
@@ -208,9 +213,8 @@ impl AnyRegionRequest {
                 matches!(phase, RegionPhase::Stopped | RegionPhase::Sealed)
             }
             _ if matches!(phase, RegionPhase::Staged { .. }) => false,
-            Self::Peer(RegionPeerRequest::ListAccounts(_) | RegionPeerRequest::ReadOccupancy) => {
-                true
-            }
+            Self::Peer(RegionPeerRequest::ListAccounts(_) | RegionPeerRequest::ReadOccupancy)
+            | Self::Public(RegionRequest::UpdateHistory(_)) => true,
             Self::Peer(
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
@@ -310,9 +314,15 @@ pub enum RegionResponse {
     /// The imported accounts whose ID was in use.
     #[doc(hidden)]
     SkippedAccounts(Vec<AccountId>),
-    /// What a sealed region gives to its heir, the regions that it has inherited, their feeds and their receipts.
+    /// What a sealed region gives to its heir, the regions that it has inherited, their feeds, receipts and history.
     #[doc(hidden)]
-    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
+    MergePayload(
+        Box<MergePayload>,
+        RegionSet,
+        FrozenFeeds,
+        HistoryReceipts,
+        FrozenHistory,
+    ),
     /// The sizes of the region's contents.
     #[doc(hidden)]
     Occupancy(Occupancy),

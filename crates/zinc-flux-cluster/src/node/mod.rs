@@ -4,6 +4,7 @@
 //! that the burst shares one write batch and one packet per peer.
 
 mod dispatch;
+mod history;
 mod host;
 mod idle;
 mod membership;
@@ -94,6 +95,8 @@ impl NodeCore {
             events: Default::default(),
             account_cache: Default::default(),
             account_jobs: Default::default(),
+            segment_jobs: Default::default(),
+            retention_requests: Default::default(),
             metrics: Default::default(),
         };
         Ok(Self {

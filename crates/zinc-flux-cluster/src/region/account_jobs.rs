@@ -12,6 +12,7 @@ use zinc_flux_ledger::{
 use zinc_flux_storage::BlobStore;
 
 use super::background_job::JobClass;
+use super::segment_jobs::SegmentJob;
 use crate::context::Context;
 use crate::message::{ReadResult, RegionResponse, Response, get_group_id};
 use crate::request::ReplyTo;
@@ -97,6 +98,7 @@ pub(super) enum AccountJob {
     Recount(Vec<(LazyReport, Option<CutReader>)>),
     Pack(Vec<PackedRegion>, Option<BlobStore>),
     Drop(Vec<Box<dyn Send>>),
+    Segments(SegmentJob),
 }
 
 impl AccountJob {
@@ -114,6 +116,7 @@ impl AccountJob {
             Self::Load(_) => JobClass::Load,
             Self::Recount(_) | Self::Drop(_) => JobClass::State,
             Self::Pack(..) => JobClass::Bulk,
+            Self::Segments(job) => job.get_class(),
         }
     }
 
@@ -134,6 +137,7 @@ impl AccountJob {
                 }
             }
             Self::Drop(values) => values.clear(),
+            Self::Segments(job) => job.run(),
         }
     }
 }

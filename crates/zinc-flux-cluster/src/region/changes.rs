@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::limits::MAX_FEED_BYTES;
-use zinc_flux_ledger::{AccountId, EvictedCommands, QuantityId, RegionState};
+use zinc_flux_ledger::{AccountId, FeedPage, QuantityId, RegionState};
 
 use super::cell_reads::select_quantities;
+use super::retention::retain_feed;
+use super::segment_jobs::respond_with_feed;
 use crate::context::Context;
-use crate::message::{ChangeCursor, ChangeSet, RegionResponse, RequestError, Response};
+use crate::message::{ChangeCursor, ChangeSet, RegionResponse, RequestError};
 use crate::request::ReplyTo;
 
 /// The shortest time between two comparisons of one region's cells.
@@ -40,10 +42,6 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(4);
 const MAX_DEFERRED_FEED_BYTES: usize = MAX_FEED_BYTES / 8;
 /// A scan builds no further large set for such readers once their sets hold this many values.
 const MAX_URGENT_VALUE_COUNT: usize = 1 << 20;
-/// One record may log this much, and readers take about a second for it.
-const MAX_EVICTED_BYTES: usize = 32 << 20;
-/// An evicted command outlasts a reader's deferral and the transfer of its set.
-const EVICTED_COMMAND_RETENTION: Duration = MAX_DEFERRAL.saturating_mul(2);
 
 struct Reader {
     reply_to: ReplyTo,
@@ -83,11 +81,6 @@ pub(super) struct ChangeTracker {
     large_set_time: Duration,
     /// A reader whose cursor is before this command does not wait for `large_set_time`.
     urgent_sequence: Option<u64>,
-    evicted_commands: EvictedCommands,
-    /// The expiry time and the size of each record's evicted commands, oldest first.
-    evictions: VecDeque<(Duration, usize)>,
-    /// The sum of the sizes in `evictions`.
-    unexpired_byte_count: usize,
     next_timeout: Duration,
 }
 
@@ -102,9 +95,6 @@ impl ChangeTracker {
             next_scan_time: context.now.monotonic,
             large_set_time: context.now.monotonic,
             urgent_sequence: None,
-            evicted_commands: EvictedCommands::default(),
-            evictions: VecDeque::new(),
-            unexpired_byte_count: 0,
             next_timeout: context.now.monotonic,
         }
     }
@@ -115,7 +105,7 @@ impl ChangeTracker {
 
     pub fn add_reader(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         state: &RegionState,
         reply_to: ReplyTo,
         cursor: Option<ChangeCursor>,
@@ -125,6 +115,7 @@ impl ChangeTracker {
         if self.readers.len() >= MAX_READER_COUNT {
             return Err(RequestError::Overloaded);
         }
+        retain_feed(context, state);
         self.readers.push(Reader {
             reply_to,
             cursor,
@@ -158,7 +149,6 @@ impl ChangeTracker {
             self.run_scan(context, state, latest);
         }
         self.urgent_sequence = urgent_sequence;
-        self.expire_commands(now);
         let due_time = (self.readers.iter())
             .map(|reader| self.get_due_time(reader, latest))
             .min();
@@ -166,21 +156,6 @@ impl ChangeTracker {
             time.max(self.next_scan_time)
         });
         now < self.next_timeout
-    }
-
-    /// Retains `commands`, because a burst or a deferral puts readers behind the feed.
-    pub fn retain_commands(&mut self, now: Duration, commands: &EvictedCommands) {
-        self.evicted_commands.append_commands(commands);
-        self.evicted_commands.limit_size(MAX_EVICTED_BYTES);
-        self.unexpired_byte_count += commands.measure_bytes();
-        (self.evictions).push_back((now + EVICTED_COMMAND_RETENTION, commands.measure_bytes()));
-    }
-
-    fn expire_commands(&mut self, now: Duration) {
-        while let Some((_, byte_count)) = self.evictions.pop_front_if(|(time, _)| *time <= now) {
-            self.unexpired_byte_count -= byte_count;
-            self.evicted_commands.limit_size(self.unexpired_byte_count);
-        }
     }
 
     fn get_due_time(&self, reader: &Reader, latest: ChangeCursor) -> Duration {
@@ -238,7 +213,6 @@ impl ChangeTracker {
                 continue;
             }
             let changes = self.build_change_set(state, reader.cursor, &quantities, latest);
-            command_count += changes.commands.entries.len();
             let value_count: usize = changes.cells.iter().map(|(_, cells)| cells.len()).sum();
             let is_large = value_count > MAX_SMALL_SET_VALUE_COUNT;
             if is_large && is_urgent {
@@ -248,8 +222,8 @@ impl ChangeTracker {
                 let duration = Duration::from_secs(value_count as u64) / LARGE_SET_VALUES_PER_S;
                 self.large_set_time = self.large_set_time.max(now) + duration;
             }
-            let response = Response::Region(RegionResponse::Changes(Box::new(changes)));
-            context.respond(reader.reply_to, Ok(response));
+            let after_sequence = reader.cursor.unwrap_or(latest).feed_sequence;
+            command_count += send_changes(context, state, reader.reply_to, changes, after_sequence);
         }
     }
 
@@ -335,6 +309,7 @@ impl ChangeTracker {
         cells.nth(MAX_SMALL_SET_VALUE_COUNT).is_some()
     }
 
+    /// Returns the set without its commands.
     fn build_change_set(
         &self,
         state: &RegionState,
@@ -356,23 +331,38 @@ impl ChangeTracker {
             .arrivals
             .iter()
             .filter(|&&(index, _)| base_index.is_some_and(|base| index > base));
-        let after_sequence = cursor.unwrap_or(latest).feed_sequence;
-        // Only its size limits the page, or a reader could not keep up with a busy region.
-        let commands = state.read_extended_feed(&self.evicted_commands, after_sequence);
-        let feed_sequence = commands
-            .entries
-            .last()
-            .map_or(latest.feed_sequence, |entry| entry.sequence);
         ChangeSet {
-            cursor: ChangeCursor {
-                feed_sequence,
-                ..latest
-            },
+            cursor: latest,
             tick: state.get_tick(),
             is_snapshot: base_index.is_none(),
             cells: cells.collect(),
-            commands,
+            commands: FeedPage::default(),
             arrived_accounts: arrivals.map(|&(_, account)| account).collect(),
         }
     }
+}
+
+/// Sends `changes` with the commands after `after_sequence`. Returns how many of them it has decoded.
+fn send_changes(
+    context: &mut Context,
+    state: &RegionState,
+    reply_to: ReplyTo,
+    mut changes: ChangeSet,
+    after_sequence: u64,
+) -> usize {
+    let build_response = move |commands: FeedPage| {
+        if let Some(entry) = commands.entries.last() {
+            changes.cursor.feed_sequence = entry.sequence;
+        }
+        changes.commands = commands;
+        RegionResponse::Changes(changes.into())
+    };
+    // Only its size limits the page, or a reader could not keep up with a busy region.
+    let selection = state.select_feed(after_sequence, usize::MAX);
+    respond_with_feed(
+        context,
+        (state.get_id(), reply_to),
+        selection,
+        build_response,
+    )
 }

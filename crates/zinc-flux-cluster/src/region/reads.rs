@@ -7,13 +7,17 @@ mod batch;
 
 use std::collections::VecDeque;
 
+use zinc_flux_ledger::limits::MAX_INHERITED_HISTORY_BYTES;
 use zinc_flux_ledger::{
-    Account, AccountTrace, Cut, CutMarker, QuantityId, RegionId, RegionPhase, RegionState,
+    Account, AccountTrace, Cut, CutMarker, DecodeError, QuantityId, RegionId, RegionPhase,
+    RegionState,
 };
 use zinc_flux_replication::GroupId;
 
 use super::account_jobs::{PendingResponse, respond_with_accounts, respond_with_cut};
 use super::cell_reads::select_quantities;
+use super::retention::retain_feed;
+use super::segment_jobs::respond_with_feed;
 use super::writer_context::DeferredResponse;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
@@ -92,7 +96,32 @@ pub(super) fn answer_read(
         AnyRegionRequest::Public(RegionRequest::ReadBatch(reads)) => Ok(RegionResponse::Reads(
             batch::evaluate_batch(state, &reads, &mut entry_keys),
         )),
-        request => evaluate_read(state, term, request),
+        AnyRegionRequest::Public(RegionRequest::ReadFeed {
+            after_sequence,
+            max_count,
+        }) => {
+            retain_feed(context, state);
+            let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
+            let selection = state.select_feed(after_sequence, max_count);
+            respond_with_feed(
+                context,
+                (state.get_id(), reply_to),
+                selection,
+                RegionResponse::Feed,
+            );
+            return;
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
+            match check_merge_payload(state, term) {
+                Ok(()) => {
+                    let (origin, state) = ((state.get_id(), reply_to), state.clone());
+                    return (context.segment_jobs)
+                        .start_read(origin, move || read_merge_payload(&state));
+                }
+                Err(error) => Err(error),
+            }
+        }
+        request => evaluate_read(state, request),
     };
     match result {
         Ok(response) => {
@@ -108,7 +137,6 @@ pub(super) fn answer_read(
 
 fn evaluate_read(
     state: &RegionState,
-    term: u64,
     request: AnyRegionRequest,
 ) -> Result<RegionResponse, RequestError> {
     let request = match request {
@@ -133,9 +161,6 @@ fn evaluate_read(
                 state.get_marker(),
             ));
         }
-        AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
-            return read_merge_payload(state, term);
-        }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {
             let heir = Some(state.get_id());
             return read_frozen_feed(state, region, &request)
@@ -157,13 +182,6 @@ fn evaluate_read(
         } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
         RegionRequest::ReadState(key) => {
             RegionResponse::State(state.get_application_state().get(&key).cloned())
-        }
-        RegionRequest::ReadFeed {
-            after_sequence,
-            max_count,
-        } => {
-            let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
-            RegionResponse::Feed(state.read_feed(after_sequence, max_count))
         }
         request => unreachable!("{request:?} is not a read"),
     })
@@ -206,7 +224,7 @@ fn read_frozen_feed(
     }
 }
 
-fn read_merge_payload(state: &RegionState, term: u64) -> Result<RegionResponse, RequestError> {
+fn check_merge_payload(state: &RegionState, term: u64) -> Result<(), RequestError> {
     // The heir may hold the contents from before that recovery.
     if has_unfinished_recovery(state, term) {
         return Err(RequestError::Invalid(
@@ -217,11 +235,18 @@ fn read_merge_payload(state: &RegionState, term: u64) -> Result<RegionResponse, 
     if state.get_phase() != RegionPhase::Sealed {
         return Err(RequestError::NotLeader);
     }
+    (state.measure_history_backlog())
+        .check_inheritance(MAX_INHERITED_HISTORY_BYTES)
+        .map_err(RequestError::from_invalid)
+}
+
+fn read_merge_payload(state: &RegionState) -> Result<RegionResponse, DecodeError> {
     Ok(RegionResponse::MergePayload(
         state.build_merge_payload().into(),
         state.list_inherited_regions(),
         state.freeze_feeds(),
         state.get_history_receipts().clone(),
+        state.freeze_history()?,
     ))
 }
 

@@ -264,8 +264,6 @@ impl Replica {
         // A follower's snapshot only lets an export survive a failover.
         let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
         self.state.set_omits_cut_snapshots(omits_snapshots);
-        let has_readers = (self.leadership.as_deref()).is_some_and(Leadership::has_change_readers);
-        self.state.set_collects_evicted_commands(has_readers);
     }
 
     fn send_released_responses(&mut self, context: &mut Context) {
@@ -578,6 +576,7 @@ fn handle_applied(
 ) {
     let key = (state.get_id(), TableKind::Committed);
     (context.account_cache).record_table(&context.config, key, state.get_accounts());
+    context.segment_jobs.add_segments(&applied.new_segments);
     if applied.marker.is_some() {
         (state.list_cut_reports()).for_each(|report| context.account_jobs.recount_cut(report));
     }

@@ -100,6 +100,12 @@ impl ReplicaSet {
         entries.map(|entry| &*entry.replica)
     }
 
+    /// Returns the regions of [`iter_leaders`](Self::iter_leaders), without reading any replica.
+    pub fn list_leaders(&self) -> Vec<RegionId> {
+        let entries = self.entries.iter().filter(|(_, entry)| entry.is_leader);
+        entries.map(|(&region, _)| region).collect()
+    }
+
     /// Returns the number of leaders as of their last advance.
     pub fn count_leaders(&self) -> usize {
         self.leader_count

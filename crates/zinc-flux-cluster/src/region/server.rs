@@ -126,11 +126,6 @@ impl RegionServer {
         applied: &AppliedRecord,
         mut emit_event: impl FnMut(&mut Context, HostEventKind),
     ) {
-        if let Some(tracker) = &mut self.change_tracker
-            && let Some(commands) = state.take_evicted_commands()
-        {
-            tracker.retain_commands(context.now.monotonic, &commands);
-        }
         context.metrics.committed_command_count += applied.command_count as u64;
         for &(peer, state) in &applied.border_changes {
             emit_event(context, HostEventKind::BorderChanged { peer, state });
@@ -255,6 +250,7 @@ impl RegionServer {
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
+                | RegionRequest::UpdateHistory(_)
                 | RegionRequest::Keyed(..),
             )
             | Peer(
@@ -265,6 +261,7 @@ impl RegionServer {
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)
                 | RegionPeerRequest::RefuseCarries(..)
+                | RegionPeerRequest::RetainFeed
                 | RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::ExecuteStep(_)
                 | RegionPeerRequest::ConfirmRecovery(_),

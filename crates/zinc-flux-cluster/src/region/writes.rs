@@ -231,6 +231,10 @@ fn execute_write(
             return Ok(DeferredResponse::Read(request));
         }
         Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
+        Peer(RegionPeerRequest::RetainFeed) => leader.retain_feed(),
+        Public(RegionRequest::UpdateHistory(actions)) => {
+            (actions.into_iter()).for_each(|action| leader.append_history_action(action))
+        }
         Peer(RegionPeerRequest::RefuseCarries(region, refusal)) => {
             leader.refuse_carries(region, refusal, NOTICE_DURATION)
         }

@@ -193,20 +193,19 @@ fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
     }
     assert_eq!(sequences, Vec::from_iter(1..=COMMAND_COUNT));
 
-    // The leader frees the evicted commands although it still has a reader.
-    let end_time = cluster.time + Duration::from_secs(10);
-    while cluster.time < end_time {
-        cursor = read_changes(&mut cluster, Some(cursor)).cursor;
+    // The region drops the evicted commands once it has executed others for 90 s without a reader.
+    for _ in 0..46 {
+        cluster.run_for(Duration::from_secs(2));
+        let command = cluster.build_command(0, put.clone());
+        cluster.execute_command(REGION_0, &command);
     }
     let page = read_changes(&mut cluster, Some(first_cursor)).commands;
     assert!(page.entries[0].sequence > 1);
     assert_eq!(page.entries[0].sequence, page.first_retained_sequence);
 }
 
-/// An open bug. The leader retains 32 MiB of evicted commands.
 #[test]
-#[should_panic(expected = "the reader has a gap")]
-fn reader_loses_no_command_of_a_burst_that_exceeds_the_evicted_commands() {
+fn reader_loses_no_command_of_a_burst_that_goes_to_the_disk() {
     let mut cluster = TestCluster::new(3, |_| {});
     let plan = build_sized_plan(3, 1, 0.1, 64);
     cluster.create_world(&plan, &build_snapshots(&plan));

@@ -62,9 +62,7 @@ fn change_stream_has_no_gap_after_a_silent_gateway() {
     check_resumed_stream(execute_burst);
 }
 
-/// The new leader collects evicted commands only once it has a reader.
 #[test]
-#[should_panic(expected = "the change stream has a gap")]
 fn change_stream_has_no_gap_after_a_silent_leader() {
     check_resumed_stream(|cluster| {
         replace_leader(cluster);
@@ -72,9 +70,7 @@ fn change_stream_has_no_gap_after_a_silent_leader() {
     });
 }
 
-/// Only the former leader had the evicted commands.
 #[test]
-#[should_panic(expected = "the change stream has a gap")]
 fn change_stream_has_no_gap_after_a_failover_during_a_burst() {
     check_resumed_stream(|cluster| {
         execute_burst(cluster);
@@ -82,9 +78,7 @@ fn change_stream_has_no_gap_after_a_failover_during_a_burst() {
     });
 }
 
-/// A leader collects no evicted command for a reader that polls.
 #[test]
-#[should_panic(expected = "the feed has a gap")]
 fn polled_feed_has_no_gap_after_a_burst() {
     let mut cluster = start_world(3, 1);
     let read_feed = |cluster: &mut TestCluster| {

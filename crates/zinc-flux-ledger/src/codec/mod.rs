@@ -196,6 +196,14 @@ pub(crate) fn write_value(value: &impl Serialize, output: &mut Vec<u8>) {
         .expect("ledger types always serialize into a Vec");
 }
 
+/// Serializes `bytes` with one copy, instead of byte by byte.
+pub(crate) fn serialize_bytes<S: serde::Serializer>(
+    bytes: &[u8],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
 /// Most writes are integers of up to three bytes, which need no call of `memcpy`.
 struct Appender<'a>(&'a mut Vec<u8>);
 

@@ -54,7 +54,7 @@ impl Operation {
                     .into_iter()
                     .chain(Some((to_account, false)));
             }
-            Self::Notice(_) => (None, None),
+            Self::Notice(_) | Self::Memo(_) => (None, None),
             Self::Carry { account, .. }
             | Self::RequireAccount { account }
             | Self::CloseAccount { account }

@@ -4,6 +4,7 @@
 //! leader has produced, the open one included, except that `fields` holds the cells. Neither is ever
 //! exposed as a [`RegionState`], so neither can reach a frame or a cut.
 
+mod account_history;
 mod accounts;
 mod administration;
 mod checkpoint;
@@ -117,6 +118,7 @@ impl RegionLeader {
     pub fn new(state: &RegionState, config: LedgerConfig) -> Self {
         let mut logged = state.clone();
         logged.feed = Default::default();
+        logged.detach_history();
         logged.cuts = Default::default();
         logged.keys.convert_format_1();
         logged.fields = Default::default();
@@ -213,6 +215,7 @@ impl RegionLeader {
     }
 
     pub(crate) fn seal_record(&mut self) -> Bytes {
+        self.append_history_time();
         (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
         self.undo_log.clear();
         self.logged.accounts.get_table_mut().end_record();

@@ -16,8 +16,8 @@ use crate::state::{TopologyEvent, raise_versions};
 use crate::world::RegionSet;
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
-    HistoryReceipts, LinkDefinition, LinkInbox, MergePayload, QuantityDefinition, QuantityId,
-    RecordError, Refusal, RegionId, RegionPhase, StepPosition,
+    FrozenHistory, HistoryAction, HistoryReceipts, LinkDefinition, LinkInbox, MergePayload,
+    QuantityDefinition, QuantityId, RecordError, Refusal, RegionId, RegionPhase, StepPosition,
 };
 
 /// What one region does in one phase of a topology change.
@@ -59,8 +59,14 @@ pub enum StepAction {
     Stop,
     /// Makes the contents of the stopped region final, for `heir`.
     Seal { heir: RegionId },
-    /// Takes over a sealed region, the regions that it has inherited, their feeds and their receipts.
-    Inherit(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
+    /// Takes over a sealed region, the regions that it has inherited, their feeds, receipts and history.
+    Inherit(
+        Box<MergePayload>,
+        RegionSet,
+        FrozenFeeds,
+        HistoryReceipts,
+        FrozenHistory,
+    ),
     /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
 }
@@ -79,6 +85,10 @@ pub enum StepError {
     AccountsRemain(usize),
     #[error("the account registry has yet to learn where {0} of its accounts have gone")]
     DeparturesRemain(usize),
+    #[error(
+        "the archive has yet to acknowledge {byte_count} bytes of its history, and an heir takes at most {max_bytes}; run the archiver, or end archiving with DELETE /v1/archive"
+    )]
+    HistoryPending { byte_count: u64, max_bytes: u64 },
     #[error("the heir's cells cannot hold the units of quantity {0}")]
     CellsFull(QuantityId),
     #[error(
@@ -193,7 +203,7 @@ impl RegionLeader {
                 TopologyEvent::Seal(heir)
             }
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
-            StepAction::Inherit(mut payload, mut regions, feeds, receipts) => {
+            StepAction::Inherit(mut payload, mut regions, feeds, receipts, history) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
@@ -204,6 +214,12 @@ impl RegionLeader {
                     TopologyEvent::InheritFeeds(feeds),
                     TopologyEvent::InheritReceipts(receipts),
                 ]);
+                if let Some(limits) = history.limits {
+                    if !self.logged.is_recording_history() {
+                        self.append_history_action(HistoryAction::Record(limits));
+                    }
+                    following_events.push(TopologyEvent::InheritHistory(history));
+                }
                 TopologyEvent::Inherit(payload)
             }
         };

@@ -1,5 +1,6 @@
 //! Compares a leader's speculative state with its replica's, after trades that are partly rolled back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -7,9 +8,10 @@ use fastrand::Rng;
 use super::RegionLeader;
 use crate::state::StreamId;
 use crate::{
-    AccountId, AssetSelection, Assets, Command, CommandKey, CommandOutcome, Location, Message,
-    MessageKind, MessageScan, OfferId, OfferTerms, Operation, QuantityDefinition, QuantityId,
-    RegionDefinition, RegionId, RegionState, TickRate,
+    AccountId, AssetSelection, Assets, Command, CommandKey, CommandOutcome, HistoryAction,
+    HistoryCause, HistoryVerifier, Location, Message, MessageKind, MessageScan, OfferId,
+    OfferTerms, Operation, QuantityDefinition, QuantityId, RegionDefinition, RegionId, RegionState,
+    RetentionLimits, TickRate,
 };
 
 const ORE: QuantityId = QuantityId(0);
@@ -125,6 +127,48 @@ fn format_state(state: &RegionState) -> String {
 
 #[test]
 fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
+    run_random_trades(|_, _, _| ());
+}
+
+#[test]
+fn history_of_random_trades_adds_up_to_the_balances() {
+    let mut verifier = HistoryVerifier::default();
+    run_random_trades(|step, leader, states| {
+        let region = states[0].id;
+        let cursor = BTreeMap::from_iter(verifier.list_cursors()).remove(&region);
+        if let Some(selection) = states[0].select_history(region, cursor.unwrap_or(0), usize::MAX) {
+            verifier
+                .add_chunk(&selection.read_chunk().unwrap())
+                .unwrap();
+        }
+        match step {
+            // The regions begin at different times, with accounts that exist already.
+            200 | 301 => leader.append_history_action(HistoryAction::Record(RetentionLimits {
+                segment_bytes: 512,
+                ..RetentionLimits::HISTORY
+            })),
+            310.. if step % 250 < 2 => {
+                let accounts = states.iter().flat_map(|state| state.get_accounts());
+                let balances = accounts.map(|(&id, account)| (id, account.balances.clone()));
+                let expected = balances.filter(|(_, balances)| !balances.is_empty());
+                assert_eq!(verifier.sum_balances(|_| u64::MAX), Ok(expected.collect()));
+                leader.append_history_action(HistoryAction::Acknowledge(region, cursor.unwrap()));
+            }
+            _ => {}
+        }
+    });
+    let causes = verifier.count_causes();
+    let missing_causes = HistoryCause::ALL
+        .iter()
+        .filter(|cause| !causes.contains_key(cause));
+    assert_eq!(
+        Vec::from_iter(missing_causes.map(|cause| cause.get_name())),
+        ["move", "offer_returned", "offer_lost", "imported"]
+    );
+}
+
+/// Calls `finish_step` with the number of each step, its leader, and the committed states, that leader's first.
+fn run_random_trades(mut finish_step: impl FnMut(u64, &mut RegionLeader, [&RegionState; 2])) {
     let mut rng = Rng::with_seed(1);
     let mut regions = [0, 1].map(create_region);
     let mut applied_kinds = std::collections::HashSet::new();
@@ -145,6 +189,8 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
                 peer_leader.release_deliveries(stream, receipt);
             }
         }
+        // The registry grants the ID of a closed account above the version of its closure.
+        leader.registry_facts.min_creation_version = peer_leader.logged.accounts.state_version;
         leader.expire_offers();
         let records = state.list_delivered_accounts();
         leader.drop_departures(records.map(|(id, pointer)| (id, pointer.version)).collect());
@@ -185,7 +231,9 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         if step % 200 < 2 {
             let decoded_state = RegionState::decode_snapshot(&state.encode_snapshot()).unwrap();
             assert_eq!(format_state(&decoded_state), format_state(state));
+            assert_eq!(decoded_state, *state);
         }
+        finish_step(step, leader, [state, peer_state]);
     }
     assert_eq!(applied_kinds.len(), 9);
 }

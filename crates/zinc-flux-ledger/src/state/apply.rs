@@ -50,6 +50,9 @@ pub struct AppliedRecord {
     pub has_configuration_change: bool,
     /// Whether the record grants or ends a [`Lease`](crate::Lease).
     pub has_lease_change: bool,
+    /// The segments of history or of the feed that the record has completed. They are in memory until a
+    /// blob store has written them.
+    pub new_segments: Vec<zinc_flux_blob::Blob>,
 }
 
 /// Why a record cannot be applied. A correct leader never produces such a record.
@@ -175,6 +178,10 @@ impl RegionState {
         if version == 1 {
             self.fields.settle_fields(&self.links)?;
         }
+        self.end_history_block(&mut summary);
+        if let Some(overflow) = &mut self.feed.overflow {
+            overflow.end_record(&mut summary.new_segments);
+        }
         self.keys.end_format_1_record();
         self.accounts.get_table_mut().end_record();
         self.applied_index = index;
@@ -264,6 +271,9 @@ impl RegionState {
                 | Event::SettleEpoch(_)
                 | Event::SettleEpochAmong(..)
                 | Event::Lease(_)
+                | Event::History(_)
+                | Event::HistoryTime(_)
+                | Event::RetainFeed
                 | Event::KeyClock(_)
                 | Event::TrackRecentKeys
                 | Event::RetainUnorderedKeys
@@ -284,9 +294,13 @@ impl RegionState {
                 self.set_lease_holder(holder);
                 summary.has_lease_change = true;
             }
+            Event::History(action) => self.apply_history_action(action),
+            Event::HistoryTime(unix_time_ms) => self.set_history_time(unix_time_ms),
+            Event::RetainFeed => self.renew_feed_retention(),
             Event::TrackRecentKeys => self.keys.track_recent_keys(false),
             Event::RetainUnorderedKeys => self.keys.track_recent_keys(true),
             Event::KeyClock(clock) => {
+                self.advance_feed_retention(clock.interval_ms);
                 self.keys.advance_clock(clock, format_version);
                 self.expire_frozen_keys();
             }
@@ -367,6 +381,8 @@ impl RegionState {
                     account: parcel.account_id,
                     from_region: self.links[link].peer,
                 });
+                let sender = (self.links[link].peer, parcel.state_version);
+                self.record_carried_account((parcel.account_id, &parcel.account), sender);
                 self.credit_parcel(link, parcel)?;
             }
             Event::Halt {

@@ -274,8 +274,8 @@ impl RegionState {
     /// Advances to `marker` and retains its cut.
     pub(super) fn take_cut(&mut self, marker: CutMarker) -> Result<(), RecordError> {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
-        let snapshot =
-            (marker.retains_state && !self.cuts.omits_snapshots).then(|| self.capture_snapshot());
+        let snapshot = (marker.retains_state && !self.cuts.omits_snapshots)
+            .then(|| self.capture_cut_snapshot());
         let report = self.begin_cut_report();
         self.fields.check_totals(&report.cell_totals)?;
         self.cuts.push_cut(Cut {

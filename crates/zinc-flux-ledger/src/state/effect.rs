@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::account_history::ChangeCause;
 use super::deliveries::{Delivery, Payload, StreamId};
 use super::dispatch::PaymentRun;
 use super::held_messages::MessageKey;
@@ -132,6 +133,9 @@ pub(crate) enum Effect {
         entry: Option<StateEntry>,
         state_bytes: u32,
     },
+    /// This and the next one only describe the following effects for the history of accounts.
+    Cause(ChangeCause),
+    Memo(String),
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -307,9 +311,11 @@ impl RegionState {
             Effect::SetMadeOffer(account, id, offer) => {
                 self.accounts.write_made_offer(account, id, offer)?
             }
-            Effect::RetainOfferId(..) | Effect::DropOfferIds(..) | Effect::EvictOfferIds(..) => {
-                Undo::from_closure(|_| {})
-            }
+            Effect::RetainOfferId(..)
+            | Effect::DropOfferIds(..)
+            | Effect::EvictOfferIds(..)
+            | Effect::Cause(_)
+            | Effect::Memo(_) => Undo::from_closure(|_| {}),
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);
                 if live_fields.is_none() {

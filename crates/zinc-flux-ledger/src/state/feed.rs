@@ -5,10 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::feed_overflow::{FeedOverflow, FeedSelection};
 use super::feed_queue::{EncodedEntry, EntryHeader, EntryQueue};
 use crate::codec::write_value;
 use crate::command_batch::{Item, ItemReader, measure_varint, write_varint};
-use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES, MAX_NAME_BYTES};
+use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_NAME_BYTES};
 use crate::record::FlatRunHeader;
 use crate::{
     AccountId, Balances, Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER,
@@ -22,30 +23,9 @@ const NOTICE_TAG: u8 = 13;
 pub(crate) struct Feed {
     archive: EntryQueue,
     recent: EntryQueue,
-    /// Collects the entries that leave `recent`. It is local to one replica.
+    /// Takes the entries that leave `recent`, while the feed has readers. Stored separately.
     #[serde(skip)]
-    pub(super) evicted: Option<EvictedCommands>,
-}
-
-/// The consecutive commands that a region's feed has evicted last.
-#[derive(Clone, Debug, Default)]
-pub struct EvictedCommands(EntryQueue);
-
-impl EvictedCommands {
-    /// Returns the size by the feed's measure.
-    pub fn measure_bytes(&self) -> usize {
-        self.0.measure_bytes()
-    }
-
-    /// Appends `later_commands`, which the feed has evicted next.
-    pub fn append_commands(&mut self, later_commands: &Self) {
-        (later_commands.0.iterate_after(0)).for_each(|entry| self.0.push_entry(entry));
-    }
-
-    /// Removes the oldest commands while the size exceeds `max_byte_count`.
-    pub fn limit_size(&mut self, max_byte_count: usize) {
-        self.0.evict_entries(max_byte_count, |_| ());
-    }
+    pub(super) overflow: Option<Box<FeedOverflow>>,
 }
 
 impl Feed {
@@ -101,15 +81,15 @@ impl Feed {
     }
 
     fn evict_entries(&mut self) {
-        if self.evicted.is_none() {
+        if self.overflow.is_none() {
             self.recent.drop_plain_chunks(MAX_FEED_BYTES);
         }
         self.recent.evict_entries(MAX_FEED_BYTES, |evicted| {
             if evicted.has_source_or_sink {
                 self.archive.push_entry(evicted);
             }
-            if let Some(commands) = &mut self.evicted {
-                commands.0.push_entry(evicted);
+            if let Some(overflow) = &mut self.overflow {
+                overflow.push_entry(evicted);
             }
         });
         self.archive.evict_entries(MAX_FEED_ARCHIVE_BYTES, |_| ());
@@ -178,6 +158,7 @@ impl Feed {
 
     /// Adds `offset` to each sequence number above `after_sequence`.
     pub fn shift_sequences(&mut self, after_sequence: u64, offset: u64) {
+        self.overflow = None;
         for queue in [&mut self.archive, &mut self.recent] {
             for entry in std::mem::take(queue).iterate_after(0) {
                 if entry.sequence <= after_sequence {
@@ -198,47 +179,36 @@ impl Feed {
         }
     }
 
-    pub fn read_page(
+    /// Selects the page after `after_sequence`.
+    pub fn select_page(
         &self,
         after_sequence: u64,
         max_entry_count: usize,
         skipped_ranges: &[SkippedRange],
-    ) -> FeedPage {
-        let evicted = EvictedCommands::default();
-        self.read_extended_page(&evicted, after_sequence, max_entry_count, skipped_ranges)
-    }
-
-    /// Like [`read_page`](Self::read_page), as if the feed still had `evicted`.
-    pub fn read_extended_page(
-        &self,
-        evicted: &EvictedCommands,
-        after_sequence: u64,
-        max_entry_count: usize,
-        skipped_ranges: &[SkippedRange],
-    ) -> FeedPage {
-        let first_retained_sequence = (evicted.0.get_first_sequence())
+    ) -> FeedSelection {
+        let overflow = self.overflow.as_deref();
+        let first_retained_sequence = (overflow.and_then(FeedOverflow::get_first_sequence))
             .or(self.recent.get_first_sequence())
             .unwrap_or(1);
         let skipped_ranges =
             (skipped_ranges.iter()).filter(|range| range.last_sequence >= after_sequence);
-        let mut byte_count = 0;
-        let entries = (self.archive.iterate_after(after_sequence))
-            .take_while(|entry| entry.sequence < first_retained_sequence)
-            .chain(evicted.0.iterate_after(after_sequence))
-            .chain(self.recent.iterate_after(after_sequence))
-            .take(max_entry_count)
-            .take_while(|entry| {
-                let is_below_limit = byte_count < MAX_FEED_PAGE_BYTES;
-                byte_count += entry.bytes.len();
-                is_below_limit
-            })
-            .filter_map(|entry| postcard::from_bytes(entry.bytes).ok());
-        FeedPage {
-            entries: entries.collect(),
-            first_retained_sequence,
-            last_sequence: self.get_last_sequence(),
-            skipped_ranges: skipped_ranges.copied().collect(),
+        let mut selection = FeedSelection::new(
+            FeedPage {
+                entries: Vec::new(),
+                first_retained_sequence,
+                last_sequence: self.get_last_sequence(),
+                skipped_ranges: skipped_ranges.copied().collect(),
+            },
+            (after_sequence, max_entry_count),
+        );
+        selection.push_entries(
+            (self.archive.iterate_after(after_sequence))
+                .take_while(|entry| entry.sequence < first_retained_sequence),
+        );
+        if !overflow.is_some_and(|overflow| selection.select_overflow(overflow)) {
+            selection.push_entries(self.recent.iterate_after(after_sequence));
         }
+        selection
     }
 
     pub fn find_sequence_at_offset(&self, byte_count: usize) -> Option<u64> {

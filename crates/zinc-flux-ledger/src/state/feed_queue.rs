@@ -23,19 +23,23 @@ const MAX_HEADER_BYTES: usize = 18;
 pub(super) struct EncodedEntry<'a> {
     pub sequence: u64,
     pub has_source_or_sink: bool,
-    #[serde(serialize_with = "serialize_bytes")]
+    #[serde(serialize_with = "crate::codec::serialize_bytes")]
     pub bytes: &'a [u8],
 }
 
-fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
-
 /// Describes an entry whose bytes are yet to be written.
+#[derive(Clone, Copy)]
 pub(super) struct EntryHeader {
     pub sequence: u64,
     pub has_source_or_sink: bool,
     pub byte_count: usize,
+}
+
+#[inline(always)]
+fn write_entry_header(header: EntryHeader, chunk: &mut Vec<u8>) {
+    let flag = u64::from(header.has_source_or_sink);
+    write_integer(header.sequence, chunk);
+    write_integer((header.byte_count as u64) << 1 | flag, chunk);
 }
 
 impl<'a> EncodedEntry<'a> {
@@ -43,7 +47,20 @@ impl<'a> EncodedEntry<'a> {
         ENTRY_OVERHEAD_BYTES + self.bytes.len()
     }
 
-    fn read_from_chunk(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+    pub fn write_to_chunk(&self, chunk: &mut Vec<u8>) {
+        write_entry_header(self.get_header(), chunk);
+        chunk.extend_from_slice(self.bytes);
+    }
+
+    fn get_header(&self) -> EntryHeader {
+        EntryHeader {
+            sequence: self.sequence,
+            has_source_or_sink: self.has_source_or_sink,
+            byte_count: self.bytes.len(),
+        }
+    }
+
+    pub fn read_from_chunk(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let (sequence, length_and_flag) = (reader.read_integer()?, reader.read_integer()?);
         Ok(Self {
             sequence,
@@ -106,13 +123,8 @@ impl EntryQueue {
     }
 
     pub fn push_entry(&mut self, entry: EncodedEntry) {
-        let header = EntryHeader {
-            sequence: entry.sequence,
-            has_source_or_sink: entry.has_source_or_sink,
-            byte_count: entry.bytes.len(),
-        };
         let write_bytes = |chunk: &mut Vec<u8>| chunk.extend_from_slice(entry.bytes);
-        self.push_entries(std::iter::once((header, write_bytes)));
+        self.push_entries(std::iter::once((entry.get_header(), write_bytes)));
     }
 
     /// Appends entries, each given by its header and by a function that appends its bytes.
@@ -137,9 +149,7 @@ impl EntryQueue {
             let bytes = Arc::make_mut(&mut chunk.bytes);
             let (mut entry_count, mut byte_count) = (0, 0);
             next_entry = loop {
-                let flag = u64::from(header.has_source_or_sink);
-                write_integer(header.sequence, bytes);
-                write_integer((header.byte_count as u64) << 1 | flag, bytes);
+                write_entry_header(header, bytes);
                 write_bytes(bytes);
                 chunk.last_sequence = header.sequence;
                 chunk.has_source_or_sink |= header.has_source_or_sink;

@@ -28,10 +28,12 @@ impl RegionState {
     /// Returns the region's frozen feeds, followed by its own feed.
     pub fn freeze_feeds(&self) -> FrozenFeeds {
         let mut feeds = self.topology.frozen_feeds.clone();
+        let mut feed = self.feed.clone();
+        feed.overflow = None;
         feeds.0.push_back(FrozenFeed {
             region: self.id,
             tick: self.tick,
-            feed: self.feed.clone(),
+            feed,
             skipped_ranges: self.history.skipped_ranges.clone(),
         });
         feeds
@@ -65,7 +67,9 @@ impl RegionState {
     ) -> Option<(FeedPage, u64)> {
         let frozen =
             (self.topology.frozen_feeds.0.iter()).rfind(|frozen| frozen.region == region)?;
-        let page = (frozen.feed).read_page(after_sequence, max_entry_count, &frozen.skipped_ranges);
+        let page =
+            (frozen.feed).select_page(after_sequence, max_entry_count, &frozen.skipped_ranges);
+        let page = page.try_into_page().ok()?;
         (after_sequence < page.last_sequence).then_some((page, frozen.tick))
     }
 }

@@ -163,6 +163,12 @@ impl RegionState {
         Ok(())
     }
 
+    pub(super) fn record_inheritance(&mut self, payload: &MergePayload) {
+        for (&id, account) in &payload.accounts {
+            self.record_carried_account((id, account), (payload.region, payload.state_version));
+        }
+    }
+
     /// Takes everything in `merge payload` except its cells.
     pub(super) fn apply_merge_payload(&mut self, payload: MergePayload) -> Result<(), Refusal> {
         for (&id, account) in &payload.accounts {

@@ -46,21 +46,24 @@ pub enum MessageKind {
         offer: OfferId,
         outcome: NoticeKind,
     },
+    /// A `Transfer` from a region that records its history, with the memo of its command.
+    TransferWithMemo(String),
 }
 
 impl Message {
     pub(crate) fn measure_bytes(&self) -> usize {
-        let price_bytes = match &self.kind {
+        let kind_bytes = match &self.kind {
             MessageKind::Offer { take, .. } => measure_selection(take),
+            MessageKind::TransferWithMemo(memo) => memo.len(),
             _ => 0,
         };
-        MESSAGE_HEADER_BYTES + measure_assets(&self.assets) + price_bytes
+        MESSAGE_HEADER_BYTES + measure_assets(&self.assets) + kind_bytes
     }
 
     /// Returns what the sender gets if the addressee cannot take this message, if anything.
     pub(crate) fn build_return(&self) -> Option<Self> {
         let kind = match self.kind {
-            MessageKind::Transfer => MessageKind::Return,
+            MessageKind::Transfer | MessageKind::TransferWithMemo(_) => MessageKind::Return,
             MessageKind::Offer { offer, .. } => MessageKind::Settlement {
                 offer,
                 outcome: NoticeKind::OfferReturned,

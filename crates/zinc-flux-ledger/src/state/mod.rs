@@ -4,6 +4,7 @@
 //! Frames, acknowledgements, reads and cuts are built from it alone, so nothing leaves a region
 //! before the record that it reflects has committed.
 
+mod account_history;
 mod account_import;
 mod account_table;
 mod accounts;
@@ -17,6 +18,7 @@ mod dispatch;
 mod effect;
 mod execution;
 mod feed;
+mod feed_overflow;
 mod feed_queue;
 mod frozen_feeds;
 mod frozen_keys;
@@ -38,6 +40,7 @@ mod parcel;
 mod reasons;
 mod receipts;
 mod replay;
+mod segment_log;
 mod sizes;
 mod snapshot;
 mod topology;
@@ -45,6 +48,7 @@ mod undo;
 
 use std::collections::BTreeMap;
 
+pub use account_history::{FrozenHistory, HistoryAction, HistoryBacklog, HistorySelection};
 pub use account_import::AccountImport;
 pub use account_table::{
     AccountMemory, AccountState, AccountTable, EvictedAccounts, PackedAccounts,
@@ -58,7 +62,7 @@ pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use effect::Effect;
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
-pub use feed::EvictedCommands;
+pub use feed_overflow::FeedSelection;
 pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
 pub use history::HistoryContext;
@@ -78,6 +82,7 @@ pub use occupancy::Occupancy;
 pub use paging::AccountPager;
 pub(crate) use receipts::HistoryId;
 pub use receipts::HistoryReceipts;
+pub use segment_log::RetentionLimits;
 pub(crate) use sizes::measure_entry;
 pub use topology::Removal;
 pub(crate) use topology::TopologyEvent;
@@ -126,6 +131,7 @@ pub struct RegionState {
     /// The greatest sequence number of the feed that was assigned or skipped.
     pub(crate) command_count: u64,
     pub(crate) feed: feed::Feed,
+    account_history: account_history::AccountHistory,
     pub(crate) history: history::History,
     pub(crate) topology: topology::TopologyState,
     pub(crate) cuts: cut::RetainedCuts,
@@ -275,30 +281,32 @@ impl RegionState {
         self.feed.find_sequence_at_offset(byte_count)
     }
 
-    /// Returns up to `max_entry_count` retained commands above `after_sequence`.
-    pub fn read_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
-        (self.feed).read_page(
+    /// Selects up to `max_entry_count` retained commands above `after_sequence`.
+    pub fn select_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedSelection {
+        (self.feed).select_page(
             after_sequence,
             max_entry_count,
             &self.history.skipped_ranges,
         )
     }
 
-    /// Sets whether later records collect the commands that they evict from the feed.
-    pub fn set_collects_evicted_commands(&mut self, collects_commands: bool) {
-        self.feed.evicted = collects_commands.then(EvictedCommands::default);
+    /// Like [`select_feed`](Self::select_feed), but reads the page at once.
+    ///
+    /// # Panics
+    ///
+    /// Panics if a command is on disk and unreadable.
+    pub fn read_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
+        (self
+            .select_feed(after_sequence, max_entry_count)
+            .read_page())
+        .unwrap_or_else(|error| panic!("the feed of region {} is unreadable: {error}", self.id))
     }
 
-    /// Removes the commands that were collected since the previous call, if there are any.
-    pub fn take_evicted_commands(&mut self) -> Option<EvictedCommands> {
-        let commands = self.feed.evicted.as_mut();
-        (commands.filter(|commands| commands.measure_bytes() > 0)).map(std::mem::take)
-    }
-
-    /// Returns a page of the commands above `after_sequence`, from `evicted` and from the feed.
-    pub fn read_extended_feed(&self, evicted: &EvictedCommands, after_sequence: u64) -> FeedPage {
-        let skipped_ranges = &self.history.skipped_ranges;
-        (self.feed).read_extended_page(evicted, after_sequence, usize::MAX, skipped_ranges)
+    /// Drops what the region retains for the archive and on disk for the readers of its feed, and derives
+    /// no history from later records. It is for a copy that no replica continues, such as a writer's.
+    pub fn detach_history(&mut self) {
+        self.account_history.detach();
+        self.feed.overflow = None;
     }
 
     /// Returns the first and the last date of the next range of expired keys that ends at or after

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::RegionState;
 use super::accounts::RegionSizes;
 use crate::audit::add_totals;
-use crate::{QuantityId, Refusal, StepError};
+use crate::limits::MAX_INHERITED_HISTORY_BYTES;
+use crate::{HistoryBacklog, QuantityId, Refusal, StepError};
 
 /// The sizes of a region's contents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +16,7 @@ pub struct Occupancy {
     /// By quantity.
     cell_totals: Vec<u128>,
     sizes: RegionSizes,
+    history: HistoryBacklog,
 }
 
 impl Occupancy {
@@ -25,6 +27,7 @@ impl Occupancy {
         if let Some(index) = self.cell_totals.iter().position(|&total| total > capacity) {
             return Err(StepError::CellsFull(QuantityId(index as u16)));
         }
+        (removed_region.history).check_inheritance(MAX_INHERITED_HISTORY_BYTES / 2)?;
         Ok(self.sizes.add(removed_region.sizes).check_arrival()?)
     }
 }
@@ -46,6 +49,7 @@ impl RegionState {
             cell_count: self.cell_count,
             cell_totals: self.fields.sum_cells(&self.links),
             sizes: self.accounts.get_sizes(),
+            history: self.measure_history_backlog(),
         }
     }
 }

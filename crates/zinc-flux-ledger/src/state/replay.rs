@@ -45,7 +45,9 @@ impl RegionState {
         for command in (std::iter::once(Ok(first_command)).chain(later_commands)).take(GROUP_LENGTH)
         {
             let (mut command, start) = (command?, writes.len());
-            while let Some(write) = BalanceWrite::take_from(&mut command.effects) {
+            while !self.has_recorder()
+                && let Some(write) = BalanceWrite::take_from(&mut command.effects)
+            {
                 writes.push(write);
             }
             commands.push((command, start..writes.len()));
@@ -57,6 +59,9 @@ impl RegionState {
         }
         for (command, range) in commands {
             let operations = self.store_command(&command, reader.get_version())?;
+            if self.has_recorder() {
+                self.begin_recorded_command(command.feed_entry)?;
+            }
             let mut imbalance = Imbalance::default();
             for &write in &writes[range] {
                 self.write_balance(write, None, &mut imbalance)?;
@@ -165,8 +170,12 @@ impl RegionState {
                 }
                 _ => {}
             }
+            if self.has_recorder() {
+                self.record_effect(&mut effect);
+            }
             self.apply_effect(effect, None, &mut imbalance)?;
         }
+        self.end_recorded_command();
         match imbalance.0 {
             0 => Ok(()),
             _ => Err(RecordError::UnbalancedEffects),

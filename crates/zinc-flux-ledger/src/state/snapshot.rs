@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use zinc_flux_blob::{Blob, BlobError, Snapshot};
 
+use super::account_history::{AccountHistory, StoredHistory};
 use super::account_table::BlobLayout;
 use super::accounts::AccountStore;
 use super::deliveries::DeliveryHistories;
 use super::departures::decode_departures;
+use super::feed_overflow::{FeedOverflow, StoredOverflow};
 use super::keys::KeyTable;
 use super::lazy_snapshot::LazySnapshot;
 use super::legacy::{decode_accounts, read_format_2_value, read_format_3_value, read_links};
@@ -42,6 +44,9 @@ enum Section {
     PackedAccounts(BlobLayout),
     TailAccounts(Vec<AccountId>),
     Lease(Lease),
+    /// The segments of these two are the snapshot's first blobs.
+    AccountHistory(StoredHistory),
+    FeedOverflow(StoredOverflow),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -137,6 +142,7 @@ impl RegionState {
             keys: Default::default(),
             command_count: 0,
             feed: Default::default(),
+            account_history: Default::default(),
             history: Default::default(),
             topology: Default::default(),
             cuts: Default::default(),
@@ -185,9 +191,12 @@ impl RegionState {
     ///
     /// # Panics
     ///
-    /// Panics if the state of an account is on disk and unreadable.
+    /// Panics if the state of an account, or a segment, is on disk and unreadable.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        self.encode_data(self.accounts.get_table(), None)
+        let sections = (self.encode_sections(None)).unwrap_or_else(|error| {
+            panic!("a segment of region {} is unreadable: {error}", self.id)
+        });
+        self.encode_data(self.accounts.get_table(), &sections)
     }
 
     /// Like [`encode_snapshot`](Self::encode_snapshot), but a large region's accounts are in blobs. Those
@@ -203,24 +212,41 @@ impl RegionState {
             account.state.load()?;
         }
         let table = self.accounts.get_table();
+        let mut blobs = Vec::new();
+        let mut sections = self.encode_sections(Some(&mut blobs))?;
         if !table.is_packable() {
             table.load_states()?;
-            return Ok(bytes::Bytes::from(self.encode_snapshot()).into());
+            let data = self.encode_data(table, &sections).into();
+            return Ok(Snapshot { data, blobs });
         }
         let packed = table.pack(false)?;
-        let (oversized_accounts, (layout, blobs)) =
+        let (oversized_accounts, (layout, account_blobs)) =
             (table.load_oversized(&packed)?, packed.encode_blobs());
-        let data = self.encode_data(&oversized_accounts, Some(layout)).into();
+        write_value(&Section::PackedAccounts(layout), &mut sections);
+        blobs.extend(account_blobs);
+        let data = self.encode_data(&oversized_accounts, &sections).into();
         Ok(Snapshot { data, blobs })
     }
 
     /// Like [`encode_with_blobs`](Self::encode_with_blobs), but takes no time per cell, account or command
     /// until the result is encoded.
     pub fn capture_snapshot(&self) -> LazySnapshot {
+        self.clone().into_lazy_snapshot()
+    }
+
+    /// Like [`capture_snapshot`](Self::capture_snapshot), without what the region retains on disk for readers.
+    pub(super) fn capture_cut_snapshot(&self) -> LazySnapshot {
         let mut state = self.clone();
-        state.cuts = Default::default();
+        state.detach_history();
+        state.into_lazy_snapshot()
+    }
+
+    fn into_lazy_snapshot(mut self) -> LazySnapshot {
+        self.cuts = Default::default();
         let table = self.accounts.get_table();
         let estimated_bytes = self.feed.measure_bytes()
+            + (self.feed.overflow.as_deref()).map_or(0, FeedOverflow::measure_tail)
+            + self.account_history.measure_tails()
             + self.keys.measure_bytes()
             + estimate_field_bytes(&self.fields)
             + (self.links.iter().map(|link| link.parcel_bytes)).sum::<usize>()
@@ -231,19 +257,15 @@ impl RegionState {
                 * (table.len()
                     + self.accounts.get_balance_count()
                     + self.accounts.departures.len());
-        LazySnapshot::new(estimated_bytes, Box::new(move || state.encode_with_blobs()))
+        LazySnapshot::new(estimated_bytes, Box::new(move || self.encode_with_blobs()))
     }
 
-    fn encode_data(&self, accounts: &impl Serialize, layout: Option<BlobLayout>) -> Vec<u8> {
+    fn encode_data(&self, accounts: &impl Serialize, sections: &[u8]) -> Vec<u8> {
         let mut head = self.encode_head(accounts);
         head.reserve(self.feed.measure_bytes() + self.keys.measure_bytes());
         write_value(&(&self.keys, self.command_count, &self.feed), &mut head);
         self.write_tail(&mut head);
-        let mut sections = self.encode_sections();
-        if let Some(layout) = layout {
-            write_value(&Section::PackedAccounts(layout), &mut sections);
-        }
-        append_fields(head, &self.fields, &self.links, &sections)
+        append_fields(head, &self.fields, &self.links, sections)
     }
 
     /// Encodes the part of a snapshot that precedes the keys and the feed.
@@ -283,7 +305,8 @@ impl RegionState {
         write_value(&self.list_arrivals(None, usize::MAX), snapshot);
     }
 
-    fn encode_sections(&self) -> Vec<u8> {
+    /// Appends the segments to `blobs`. Without those, it reads them into the result.
+    fn encode_sections(&self, mut blobs: Option<&mut Vec<Blob>>) -> Result<Vec<u8>, BlobError> {
         let mut sections = Vec::new();
         if let Some(histories) = self.deliveries.extract_histories() {
             write_value(&Section::DeliveryHistories(histories), &mut sections);
@@ -301,7 +324,16 @@ impl RegionState {
             let section = Section::CheckpointModeRevision(self.checkpoint_mode_revision);
             write_value(&section, &mut sections);
         }
-        sections
+        if let Some(history) = self.account_history.to_stored(blobs.as_deref_mut())? {
+            write_value(&Section::AccountHistory(history), &mut sections);
+        }
+        if let Some(overflow) = &self.feed.overflow {
+            write_value(
+                &Section::FeedOverflow(overflow.to_stored(blobs)?),
+                &mut sections,
+            );
+        }
+        Ok(sections)
     }
 
     /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot), in this or
@@ -319,7 +351,7 @@ impl RegionState {
         Self::decode_data(&snapshot.data, &snapshot.blobs)
     }
 
-    fn decode_data(snapshot: &[u8], blobs: &[Blob]) -> Result<Self, DecodeError> {
+    fn decode_data(snapshot: &[u8], mut blobs: &[Blob]) -> Result<Self, DecodeError> {
         let mut reader = Reader::open_versioned(snapshot)?;
         // The initializers run in the order of the encoding.
         let mut state = Self {
@@ -345,6 +377,7 @@ impl RegionState {
             keys: KeyTable::begin_decoding(&mut reader)?,
             command_count: reader.read_value()?,
             feed: reader.read_value()?,
+            account_history: Default::default(),
             history: read_format_2_value(&mut reader)?,
             topology: read_format_2_value(&mut reader)?,
             deliveries: read_format_2_value(&mut reader)?,
@@ -373,6 +406,13 @@ impl RegionState {
                     state.checkpoint_mode_revision = revision
                 }
                 Section::Lease(lease) => state.lease = Some(lease),
+                Section::AccountHistory(history) => {
+                    state.account_history = AccountHistory::from_stored(history, &mut blobs)?
+                }
+                Section::FeedOverflow(overflow) => {
+                    state.feed.overflow =
+                        Some(FeedOverflow::from_stored(overflow, &mut blobs)?.into())
+                }
                 Section::PackedAccounts(layout) => state.accounts.load_packed(layout, blobs)?,
                 Section::DeliveryHistories(histories) => {
                     state.deliveries.restore_histories(histories)?
@@ -407,7 +447,9 @@ impl RegionState {
             accounts,
             // The first leader skips sequence numbers, and the versions of `accounts`.
             command_count: _,
-            feed: _,
+            feed,
+            // `restart_history` continues its sequence numbers.
+            account_history: _,
             // These refer to no log, term or epoch.
             format_version: _,
             id: _,
@@ -432,6 +474,8 @@ impl RegionState {
         history.is_restored = true;
         deliveries.reset_epochs();
         accounts.arrivals = Default::default();
+        feed.overflow = None;
+        self.restart_history(self.get_history_limits());
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::frozen_feeds::FrozenFeeds;
 use super::frozen_keys::FrozenKeys;
 use super::merge_payload::MergePayload;
-use super::{AppliedRecord, Arrival, HistoryReceipts, Link, RecordError, RegionState};
+use super::{
+    AppliedRecord, Arrival, FrozenHistory, HistoryReceipts, Link, RecordError, RegionState,
+};
 use crate::audit::{RetiredTotals, TopologyCut, add_totals};
 use crate::codec::check_field;
 use crate::sign::Sign;
@@ -132,6 +134,8 @@ pub(crate) enum TopologyEvent {
     ReturnParcel(RegionId),
     /// Follows the `Inherit` at the same position.
     InheritReceipts(HistoryReceipts),
+    /// Follows the `Inherit` at the same position.
+    InheritHistory(FrozenHistory),
 }
 
 impl RegionState {
@@ -261,6 +265,7 @@ impl RegionState {
             .extend(peers.into_iter().map(|peer| (peer, state)));
         if let TopologyEvent::Inherit(payload) = &event {
             self.credit_merge_payload_cells(payload)?;
+            self.record_inheritance(payload);
             let from_region = payload.get_region();
             summary.inherited_region = Some(from_region);
             summary
@@ -269,6 +274,9 @@ impl RegionState {
                     account,
                     from_region,
                 }));
+        }
+        if let TopologyEvent::InheritHistory(history) = &event {
+            self.inherit_history(history, summary)?;
         }
         if let TopologyEvent::ReturnParcel(peer) = event
             && let Some(parcel) = self.find_oldest_parcel(peer)
@@ -327,6 +335,7 @@ impl RegionState {
                         "imported account",
                         id.0 as usize,
                     )?;
+                    self.record_import((id, &account), (&reason, min_version));
                     let versions = account.state.values().map(|entry| entry.version);
                     self.credit_account(id, &account, versions.fold(min_version, u64::max))?;
                     for (quantity, balance) in account.balances {
@@ -344,7 +353,7 @@ impl RegionState {
                 self.topology.phase = RegionPhase::Sealed;
                 self.topology.removal = Some(Removal { version, heir });
             }
-            TopologyEvent::SkipSteps => {}
+            TopologyEvent::SkipSteps | TopologyEvent::InheritHistory(_) => {}
             TopologyEvent::ReturnParcel(peer) => self.return_parcel(peer)?,
             TopologyEvent::InheritFeeds(feeds) => self.inherit_feeds(feeds),
             TopologyEvent::InheritReceipts(receipts) => {

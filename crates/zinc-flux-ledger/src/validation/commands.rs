@@ -165,6 +165,8 @@ impl RecordCheck<'_> {
                 | Effect::ReleaseMessage(_)
                 | Effect::SetOffer(..)
                 | Effect::SetMadeOffer(..)
+                | Effect::Cause(_)
+                | Effect::Memo(_)
                 | Effect::Notice(..) => {}
             }
         }

@@ -70,6 +70,9 @@ impl RecordCheck<'_> {
             | Event::SetTickRateOverridden(_)
             | Event::SetBound { .. }
             | Event::KeyClock(_)
+            | Event::History(_)
+            | Event::HistoryTime(_)
+            | Event::RetainFeed
             | Event::RetainUnorderedKeys
             | Event::RequestKey { .. }
             | Event::DropDepartures(_) => {}

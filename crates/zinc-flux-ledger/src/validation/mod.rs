@@ -114,6 +114,7 @@ impl RecordValidator {
     pub fn new(state: &RegionState, config: LedgerConfig) -> Self {
         let mut state = state.clone();
         (state.feed, state.cuts) = Default::default();
+        state.detach_history();
         state.keys.convert_format_1();
         Self {
             config,

@@ -1,5 +1,6 @@
 //! Tests of regions and links through the public API, without replication or I/O.
 
+mod account_history;
 mod accounts;
 mod batches;
 mod border_rule;

@@ -5,7 +5,7 @@ use zinc_flux_ledger::*;
 
 use crate::harness::*;
 
-fn create_region(id: u32, cell_count: u32) -> Region {
+pub fn create_region(id: u32, cell_count: u32) -> Region {
     let definition = RegionDefinition {
         id: RegionId(id),
         cell_count,
@@ -15,7 +15,7 @@ fn create_region(id: u32, cell_count: u32) -> Region {
     Region::new(state, LedgerConfig::default())
 }
 
-fn build_step(version: u64, action: StepAction) -> TopologyStep {
+pub fn build_step(version: u64, action: StepAction) -> TopologyStep {
     TopologyStep {
         position: StepPosition {
             version,
@@ -27,7 +27,7 @@ fn build_step(version: u64, action: StepAction) -> TopologyStep {
     }
 }
 
-fn commit_step(region: &mut Region, step: TopologyStep) -> Result<Vec<AccountId>, StepError> {
+pub fn commit_step(region: &mut Region, step: TopologyStep) -> Result<Vec<AccountId>, StepError> {
     let result = region.get_leader().execute_step(step);
     region.commit_all();
     result
@@ -43,6 +43,7 @@ pub fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep 
             Default::default(),
             Default::default(),
             receipts,
+            removed_region.state.freeze_history().unwrap(),
         ),
     )
 }

@@ -158,6 +158,7 @@ pub(super) fn decode_operation(
             account: decode_account(account),
             offer: OfferId(offer.0),
         },
+        api::Operation::Memo { ref text } => Operation::Memo(text.clone()),
         api::Operation::Notice { event, account, .. } => {
             Operation::Notice(Notice::new(event, decode_account(account)).into())
         }
@@ -365,6 +366,7 @@ pub(super) fn encode_operation(
             account: encode_account(account),
             offer: offer.0.into(),
         },
+        Operation::Memo(text) => api::Operation::Memo { text },
         Operation::Notice(notice) => api::Operation::Notice {
             event: notice.kind,
             account: encode_account(notice.account),

@@ -18,8 +18,8 @@ use zinc_flux_api::{Problem, Scope};
 
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
-    admin, audits, changes, commands, health, map, metrics, reads, salvage, status, tokens,
-    topology, upgrade, world,
+    account_history, admin, audits, changes, commands, health, map, metrics, reads, salvage,
+    status, tokens, topology, upgrade, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -127,6 +127,8 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::recover_directory))
         .routes(routes!(admin::recover_shard))
         .routes(routes!(admin::scan_registry))
+        .routes(routes!(account_history::read_history))
+        .routes(routes!(account_history::stop_archiving))
         .routes(routes!(salvage::execute_salvage_request))
         .routes(routes!(
             tokens::create_token,

@@ -1,14 +1,29 @@
-//! Starts and finishes the [account jobs](crate::region::account_jobs) of a node.
+//! Starts and finishes the [account jobs](crate::region::account_jobs) of a node, and reads its accounts' history.
 
 use zinc_flux_blob::BlobError;
 use zinc_flux_ledger::RegionId;
 
 use super::RegionHost;
 use crate::context::Context;
-use crate::message::get_group_id;
+use crate::message::{Removals, get_group_id};
 use crate::region::account_jobs::{AccountJob, LoadUse, report_damaged_state, send_cut};
+use crate::region::history_scan::HistoryScan;
+use crate::region::segment_jobs::poll_segment_job;
 
 impl RegionHost {
+    /// Visits the next slice of the regions that the node leads.
+    pub fn advance_history_scan(
+        &self,
+        context: &mut Context,
+        removals: &Removals,
+        scan: &mut HistoryScan,
+    ) {
+        let list_leaders = || self.replicas.list_leaders();
+        scan.advance(context, removals, list_leaders, |region| {
+            self.get_state(region)
+        });
+    }
+
     /// Does the work of every job in place. Returns whether there was any.
     pub fn run_account_jobs(&mut self, context: &mut Context) -> bool {
         let mut has_progress = false;
@@ -22,6 +37,9 @@ impl RegionHost {
     pub(super) fn poll_account_job(&mut self, context: &mut Context) -> Option<AccountJob> {
         if let Some(job) = context.account_jobs.poll_job() {
             return Some(job);
+        }
+        if let Some(job) = poll_segment_job(context) {
+            return Some(AccountJob::Segments(job));
         }
         let regions = (context.account_cache).begin_job(&context.config, context.now.monotonic);
         if regions.is_empty() {
@@ -79,6 +97,7 @@ impl RegionHost {
                 (context.account_cache).end_job(context.now.monotonic, has_failed);
             }
             AccountJob::Drop(_) => {}
+            AccountJob::Segments(job) => job.finish(context),
         }
     }
 

@@ -125,6 +125,10 @@ impl OutboundRequests {
         }
     }
 
+    pub(crate) fn is_pending(&self, id: RequestId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
         self.timers.first().map(|&(time, _)| time)
     }

@@ -136,9 +136,10 @@ impl RegionState {
                     .prefetch_account(payment.to_account);
             }
             for payment in payments {
+                let accounts = (payment.to_account, payment.from_account);
+                self.record_payment(accounts, &payment.amounts);
                 self.credit_payment(payment)?;
                 let header = (self.command_count, run.unix_time_ms, self.tick);
-                let accounts = (payment.to_account, payment.from_account);
                 (self.feed).push_payment_notice(header, accounts, &payment.amounts, &mut buffer);
             }
         }

@@ -6,6 +6,7 @@
 use super::Execution;
 use crate::limits::{MAX_ACCOUNT_OFFER_BYTES, MAX_HELD_MESSAGE_BYTES, MAX_OFFER_COUNT};
 use crate::sign::Sign;
+use crate::state::account_history::ChangeCause;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::held_messages::MessageKey;
@@ -161,11 +162,14 @@ impl Execution<'_> {
         &mut self,
         account: AccountId,
         assets: Assets,
+        cause: ChangeCause,
     ) -> Result<(), Refusal> {
         for (quantity, amount) in assets.list_units() {
-            self.write_balance(Location::Account(account), quantity, Sign::Credit, amount)?;
+            let write = (quantity, Sign::Credit, amount);
+            self.write_balance(Location::Account(account), write, || cause.clone())?;
         }
         for (key, mut entry) in assets.entries {
+            self.describe_effects(|| Effect::Cause(cause.clone()));
             entry.version = self.state.accounts.state_version.saturating_add(1);
             self.set_account_entry(account, key, Some(entry))?;
         }
@@ -192,6 +196,18 @@ impl Execution<'_> {
         };
         let mut notice = match kind {
             MessageKind::Transfer => build_notice(NoticeKind::TransferArrived, None),
+            MessageKind::TransferWithMemo(memo) => {
+                self.describe_effects(|| Effect::Memo(memo));
+                self.apply_message(Message {
+                    from_account,
+                    to_account: account,
+                    kind: MessageKind::Transfer,
+                    assets,
+                })?;
+                let previous_memo = self.memo.clone().unwrap_or_default();
+                self.describe_effects(|| Effect::Memo(previous_memo));
+                return Ok(());
+            }
             MessageKind::Return => build_notice(NoticeKind::TransferReturned, None),
             MessageKind::Settlement { offer, outcome } => {
                 // The request that ends a lost offer may be repeated.
@@ -233,7 +249,8 @@ impl Execution<'_> {
         };
         notice.amounts.extend(assets.list_units());
         notice.entries.extend(assets.entries.keys().cloned());
-        self.credit_assets(account, assets)?;
+        let cause = ChangeCause::for_trade(notice.kind.into(), from_account, notice.offer);
+        self.credit_assets(account, assets, cause)?;
         self.emit_notice(notice)
     }
 

@@ -8,6 +8,7 @@ mod trades;
 
 use std::collections::BTreeMap;
 
+use super::account_history::ChangeCause;
 use super::accounts::{RESIDENT_BYTES_PARAMETER, check_limit};
 use super::deliveries::{Delivery, Payload};
 use super::effect::{BalanceWrite, Effect, Imbalance};
@@ -22,8 +23,8 @@ use crate::limits::{
 };
 use crate::sign::Sign;
 use crate::{
-    AccountId, Location, Notice, NoticeKind, Operation, OperationOutput, QuantityId, Refusal,
-    RegionId, StateEntry,
+    AccountId, HistoryCause, Location, Notice, NoticeKind, Operation, OperationOutput, QuantityId,
+    Refusal, RegionId, StateEntry,
 };
 
 /// What a leader has learned about the world outside its region. None of it is logged.
@@ -69,6 +70,8 @@ pub(crate) struct Execution<'a> {
     leader: Option<LeaderParts<'a>>,
     initial_state_version: u64,
     pub carried_bytes: usize,
+    /// The memo of the command, if the region records its history.
+    memo: Option<String>,
 }
 
 impl<'a> Execution<'a> {
@@ -76,6 +79,7 @@ impl<'a> Execution<'a> {
         Self {
             initial_state_version: state.accounts.state_version,
             carried_bytes: 0,
+            memo: None,
             state,
             leader,
         }
@@ -88,6 +92,12 @@ impl<'a> Execution<'a> {
     ) -> Result<Vec<OperationOutput>, (u16, Refusal)> {
         let mut outputs = Vec::new();
         let mut read_bytes = 0;
+        if let Some(memo) = crate::command::find_memo(operations)
+            && self.state.is_recording_history()
+        {
+            self.memo = Some(memo.to_owned());
+            self.describe_effects(|| Effect::Memo(memo.to_owned()));
+        }
         for (operation_index, operation) in (0..=u16::MAX).zip(operations) {
             let add_index = |refusal| (operation_index, refusal);
             let output = self
@@ -122,8 +132,13 @@ impl<'a> Execution<'a> {
                 quantity,
                 amount,
             } => {
-                self.write_balance(from, quantity, Sign::Debit, amount)?;
-                self.write_balance(to, quantity, Sign::Credit, amount)?;
+                for (location, other, sign) in [(from, to, Sign::Debit), (to, from, Sign::Credit)] {
+                    let build_cause = || ChangeCause {
+                        counterparty: other.into(),
+                        ..ChangeCause::default()
+                    };
+                    self.write_balance(location, (quantity, sign, amount), build_cause)?;
+                }
             }
             Operation::Source {
                 to,
@@ -173,6 +188,7 @@ impl<'a> Execution<'a> {
             Operation::CancelOffer { account, offer } => self.cancel_offer(account, offer)?,
             // No valid command has one.
             Operation::Notice(_) => {}
+            Operation::Memo(_) => {}
             Operation::RequireAccount { account } => {
                 self.state.accounts.require_account(account)?;
             }
@@ -254,6 +270,16 @@ impl<'a> Execution<'a> {
         let undo = (self.state).apply_effect(effect, Some(leader.fields), imbalance)?;
         leader.undo_log.push(undo);
         Ok(())
+    }
+
+    /// Logs an effect that only describes the next ones, if the region records its history.
+    #[inline]
+    fn describe_effects(&mut self, build_effect: impl FnOnce() -> Effect) {
+        if self.state.is_recording_history()
+            && let Some(leader) = &mut self.leader
+        {
+            write_value(&build_effect(), leader.effects);
+        }
     }
 
     fn measure_written_state(
@@ -375,10 +401,12 @@ impl<'a> Execution<'a> {
     fn write_balance(
         &mut self,
         location: Location,
-        quantity: QuantityId,
-        sign: Sign,
-        amount: u64,
+        (quantity, sign, amount): (QuantityId, Sign, u64),
+        build_cause: impl FnOnce() -> ChangeCause,
     ) -> Result<(), Refusal> {
+        if let Location::Account(_) = location {
+            self.describe_effects(|| Effect::Cause(build_cause()));
+        }
         let write = BalanceWrite {
             location,
             quantity,
@@ -419,7 +447,15 @@ impl<'a> Execution<'a> {
         reason: &str,
     ) -> Result<(), Refusal> {
         self.state.reasons.check_capacity(reason)?;
-        self.write_balance(location, quantity, sign, amount)?;
+        let cause = match sign {
+            Sign::Credit => HistoryCause::Source,
+            Sign::Debit => HistoryCause::Sink,
+        };
+        self.write_balance(location, (quantity, sign, amount), || ChangeCause {
+            reason: reason.to_owned(),
+            cause,
+            ..ChangeCause::default()
+        })?;
         self.emit_effect(Effect::ReasonTotal {
             reason: reason.to_owned(),
             quantity,

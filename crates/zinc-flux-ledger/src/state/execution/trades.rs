@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use super::Execution;
 use crate::limits::MAX_OFFER_COUNT;
 use crate::sign::Sign;
+use crate::state::account_history::ChangeCause;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
 use crate::{
-    AcceptedTerms, AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind,
-    OfferId, OfferTerms, Refusal, RegionId,
+    AcceptedTerms, AccountId, AssetSelection, Assets, HistoryCause, Location, MadeOffer, Notice,
+    NoticeKind, OfferId, OfferTerms, Refusal, RegionId,
 };
 
 impl Execution<'_> {
@@ -23,6 +24,7 @@ impl Execution<'_> {
         &mut self,
         account: AccountId,
         selection: &AssetSelection,
+        cause: ChangeCause,
     ) -> Result<Assets, Refusal> {
         self.state.accounts.require_account(account)?;
         let mut assets = Assets {
@@ -34,7 +36,8 @@ impl Execution<'_> {
             ..Assets::default()
         };
         for (quantity, amount) in assets.list_units() {
-            self.write_balance(Location::Account(account), quantity, Sign::Debit, amount)?;
+            let write = (quantity, Sign::Debit, amount);
+            self.write_balance(Location::Account(account), write, || cause.clone())?;
         }
         for (key, &expected_version) in &selection.entries {
             let Some(entry) =
@@ -48,6 +51,7 @@ impl Execution<'_> {
                 });
             };
             assets.entries.insert(key.clone(), entry.clone());
+            self.describe_effects(|| Effect::Cause(cause.clone()));
             self.set_account_entry(account, key.clone(), None)?;
         }
         Ok(assets)
@@ -59,11 +63,12 @@ impl Execution<'_> {
         to_account: AccountId,
         selection: &AssetSelection,
     ) -> Result<(), Refusal> {
-        let assets = self.debit_assets(from_account, selection)?;
+        let cause = ChangeCause::for_trade(HistoryCause::TransferSent, to_account, None);
+        let assets = self.debit_assets(from_account, selection, cause)?;
         self.submit_message(Message {
             from_account,
             to_account,
-            kind: MessageKind::Transfer,
+            kind: (self.memo.clone()).map_or(MessageKind::Transfer, MessageKind::TransferWithMemo),
             assets,
         })
     }
@@ -98,7 +103,8 @@ impl Execution<'_> {
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
-        let assets = self.debit_assets(from_account, &terms.give)?;
+        let cause = ChangeCause::for_trade(HistoryCause::OfferMade, to_account, Some(offer));
+        let assets = self.debit_assets(from_account, &terms.give, cause)?;
         // The effect raises the state version to this, and an account never sees a version twice.
         let nonce = self.state.accounts.state_version.saturating_add(1);
         let made_offer = MadeOffer {
@@ -142,10 +148,19 @@ impl Execution<'_> {
                 offer: key.offer,
             });
         }
-        let price = self.debit_assets(key.account, &offer.take)?;
+        let build_cause = |cause| ChangeCause::for_trade(cause, key.from_account, Some(key.offer));
+        let price = self.debit_assets(
+            key.account,
+            &offer.take,
+            build_cause(HistoryCause::OfferPaid),
+        )?;
         self.emit_effect(Effect::SetOffer(key, None))?;
         self.check_credit(key.account, &offer.give)?;
-        self.credit_assets(key.account, offer.give)?;
+        self.credit_assets(
+            key.account,
+            offer.give,
+            build_cause(HistoryCause::OfferCredited),
+        )?;
         self.send_settlement(key, offer.from_region, NoticeKind::OfferAccepted, price)
     }
 

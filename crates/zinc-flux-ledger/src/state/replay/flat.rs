@@ -9,6 +9,7 @@ use crate::command_batch::{FlatCommand, Item, ItemReader};
 use crate::fields::{FieldStore, LoggedFields};
 use crate::record::FlatRunHeader;
 use crate::sign::Sign;
+use crate::state::account_history::FlatBalances;
 use crate::state::effect::{BalanceWrite, Imbalance};
 use crate::state::keys::KeyRun;
 use crate::state::{AppliedRecord, RecordError, RegionState, Undo};
@@ -80,6 +81,7 @@ impl RegionState {
     ) -> Result<(), RecordError> {
         let (mut reader, mut command_count) = (ItemReader::new(items), 0);
         let (mut keys, mut writes) = (KeyRun::default(), WriteGroup::default());
+        writes.balances = self.begin_recorded_run(items);
         for item in &mut reader {
             let Item::Flat(command) = item else {
                 return Ok(check_field(false, "general item at index", command_count)?);
@@ -101,6 +103,9 @@ impl RegionState {
         reader.check_end()?;
         self.keys.insert_run(&mut keys, header.tick);
         self.apply_write_group(&mut writes)?;
+        if let Some(balances) = writes.balances {
+            self.record_flat_run((header, items), balances);
+        }
         self.feed.push_flat_run(header, items);
         self.command_count = (header.previous_sequence).wrapping_add(command_count as u64);
         summary.command_count += command_count;
@@ -121,12 +126,15 @@ impl RegionState {
         accounts.for_each(|account| _ = self.accounts.get_table().prefetch_account(account));
         for write in &writes.account_writes {
             self.check_quantity(write.quantity)?;
-            (self.accounts).write_balance(
+            let undo = (self.accounts).write_balance(
                 write.location,
                 write.quantity,
                 write.sign,
                 write.amount,
             )?;
+            if let (Some(balances), Undo::Balance { balance, .. }) = (&mut writes.balances, undo) {
+                balances.push_balance(write.sign.apply(balance, write.amount).0);
+            }
         }
         writes.cell_writes.clear();
         writes.account_writes.clear();
@@ -169,6 +177,8 @@ impl<Target> Write<Target> {
 struct WriteGroup {
     account_writes: SmallVec<[Write<AccountId>; GROUP_LENGTH]>,
     cell_writes: SmallVec<[Write<u32>; GROUP_LENGTH]>,
+    /// The results of all applied writes of accounts, if the region records them.
+    balances: Option<FlatBalances>,
 }
 
 impl WriteGroup {

@@ -193,7 +193,9 @@ fn encode_entry(
     get_name: &impl Fn(QuantityId) -> ApiResult<String>,
     entry: ledger::FeedEntry,
 ) -> ApiResult<FeedEntry> {
-    let operations = entry.command.operations.into_iter();
+    let memo = entry.command.get_memo().map(str::to_owned);
+    let operation_count = entry.command.operations.len() - usize::from(memo.is_some());
+    let operations = entry.command.operations.into_iter().take(operation_count);
     Ok(FeedEntry {
         sequence: entry.sequence,
         unix_time_ms: entry.unix_time_ms,
@@ -203,6 +205,7 @@ fn encode_entry(
         operations: operations
             .map(|operation| encode_operation(get_name, operation))
             .collect::<ApiResult<_>>()?,
+        memo,
         refusal: match entry.outcome {
             CommandOutcome::Applied { .. } => None,
             CommandOutcome::Refused { refusal, .. } => Some(describe_refusal(registry, &refusal)),

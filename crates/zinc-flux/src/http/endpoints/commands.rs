@@ -51,7 +51,7 @@ pub async fn execute_command(
     let command = api::Command {
         region,
         key: parse_key(&headers)?,
-        operations: body.operations,
+        operations: body.into_operations(),
     };
     let result = execute_in_region(session.clone(), region, &[&command])
         .await?

@@ -1,5 +1,6 @@
 //! The endpoints. Their doc comments are also their descriptions in the OpenAPI document.
 
+pub(super) mod account_history;
 pub(super) mod admin;
 pub(super) mod audits;
 pub(super) mod changes;

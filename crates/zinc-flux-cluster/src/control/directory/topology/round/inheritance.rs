@@ -63,9 +63,9 @@ impl InheritanceRound {
         response: RegionResponse,
     ) -> Result<(), String> {
         match response {
-            RegionResponse::MergePayload(payload, regions, feeds, receipts) => {
+            RegionResponse::MergePayload(payload, regions, feeds, receipts, history) => {
                 self.pointers = payload.list_pointers(self.heir).collect();
-                let action = StepAction::Inherit(payload, regions, feeds, receipts);
+                let action = StepAction::Inherit(payload, regions, feeds, receipts, history);
                 self.inheritance_request =
                     Some(requests.send_step(context, input, self.heir, action));
                 self.renew_lease(context);
