@@ -12,7 +12,7 @@ use zinc_flux_replication::{
 use crate::admission::{CreditTable, SliceScheduler};
 use crate::clocks::PeerClocks;
 use crate::command_traffic::CommandTraffic;
-use crate::config::{CoreConfig, Now};
+use crate::config::{CoreConfig, NodeRole, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
 use crate::host_sessions::HostSessions;
@@ -171,7 +171,11 @@ impl Context {
             || (self.replication.get_route(group)).is_some_and(|route| route.voters.len() >= 2)
     }
 
+    /// Passes an event to this node's own host, which a storage node lacks.
     pub(crate) fn emit_event(&mut self, region: RegionId, kind: HostEventKind) {
+        if self.config.role == NodeRole::Storage {
+            return;
+        }
         self.events.push_back(HostEvent {
             time: self.now.monotonic,
             region,

@@ -97,6 +97,8 @@ pub(crate) struct HostSessions {
     offers: BTreeMap<(RegionId, SessionId), RegionOffer>,
     /// The regions whose offers have changed since `take_changed_regions`.
     changed_regions: BTreeSet<RegionId>,
+    /// Whether a lease has changed that the directory has not been told of.
+    pub has_lease_change: bool,
     next_check_time: Duration,
     outbox: Outbox,
     closed_sessions: VecDeque<SessionId>,
@@ -268,6 +270,22 @@ impl HostSessions {
     pub fn iter_all_offers(&self) -> impl Iterator<Item = (RegionId, HostId, OfferRank)> {
         (self.offers.iter())
             .map(|(&(region, id), offer)| (region, self.sessions[&id].descriptor.id, offer.rank))
+    }
+
+    pub fn find_offer(&self, host: HostId, region: RegionId) -> Option<RegionOffer> {
+        self.offers.get(&(region, self.find_session(host)?)).copied()
+    }
+
+    /// Records that the host of session `id` has been told the end of its lease of `epoch`.
+    pub fn clear_held_epoch(&mut self, id: SessionId, region: RegionId, epoch: u64) {
+        if let Some(offer) = self.offers.get_mut(&(region, id)) {
+            offer.held_epoch.take_if(|held_epoch| *held_epoch == epoch);
+        }
+    }
+
+    /// Makes the leader of `region` advance, because it has something to send to a host.
+    pub fn mark_region_changed(&mut self, region: RegionId) {
+        self.changed_regions.insert(region);
     }
 
     pub fn take_changed_regions(&mut self) -> BTreeSet<RegionId> {

@@ -17,7 +17,6 @@ mod event;
 mod format_gate;
 mod histogram;
 mod host_gateway;
-#[allow(dead_code, reason = "leases are incomplete")]
 mod host_sessions;
 mod legacy;
 mod local_regions;

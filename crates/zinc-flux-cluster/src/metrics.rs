@@ -41,6 +41,16 @@ pub struct CoreMetrics {
     pub decoded_account_bytes: u64,
     /// The memory of the packed accounts.
     pub packed_account_bytes: u64,
+    /// Leases that this node has granted to remote hosts.
+    pub granted_lease_count: u64,
+    /// Leases that a host has kept through a storage failover or a new connection.
+    pub resumed_lease_count: u64,
+    /// Leases that have ended without the host's last record, which rewinds deferred flow.
+    pub revoked_lease_count: u64,
+    /// Records of hosts that have failed their validation.
+    pub refused_record_count: u64,
+    /// Records of hosts that arrived after the end of their lease.
+    pub stale_record_count: u64,
     /// The regions that currently have a replica on this node.
     pub replica_count: u32,
     /// The regions that this node currently leads.

@@ -42,7 +42,11 @@ impl NodeCore {
             has_progress |= self.dispatch_route_changes();
             has_progress |= self.dispatch_requests()?;
             has_progress |= self.account_locator.send_requests(&mut self.context);
+            self.regions.dispatch_offer_changes(&mut self.context);
             has_progress |= self.regions.advance_dirty_replicas(&mut self.context)?;
+            if std::mem::take(&mut self.context.host_sessions.has_lease_change) {
+                self.control.handle_leadership_change(&self.context);
+            }
             if !has_progress
                 && !self.context.replication.has_pending_work()
                 && !self.regions.begin_next_turn(&mut self.context)?

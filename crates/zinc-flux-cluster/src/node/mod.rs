@@ -21,7 +21,7 @@ use zinc_flux_replication::{
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
 use crate::admission::{CreditTable, SharedCredits, SliceScheduler};
-use crate::config::{CoreConfig, Now};
+use crate::config::{CoreConfig, NodeRole, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
 use crate::error::{FatalError, PacketError};
@@ -56,11 +56,12 @@ pub struct NodeCore {
 impl NodeCore {
     /// Starts a node from what its write-ahead log recovered.
     pub fn new(
-        config: CoreConfig,
+        mut config: CoreConfig,
         wal: Wal,
         recovered: Recovered,
         now: Now,
     ) -> Result<Self, RecoveryError> {
+        config.requires_region_ready &= config.role == NodeRole::Embedded;
         let mut random = fastrand::Rng::with_seed(config.seed);
         let node_values = recovered.node_values.clone();
         let replication_config = ReplicationConfig {

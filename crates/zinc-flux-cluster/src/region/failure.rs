@@ -29,6 +29,8 @@ const HOST_LOSS_SCORE: u32 = 2;
 const PROBATION_CRASH_SCORE: u32 = 1;
 /// A host that runs for this long after its first tick has not crashed because of the region.
 const PROBATION_DURATION: Duration = Duration::from_secs(2);
+/// From this score on, a remote host runs the region's probation apart from that of others with such a score.
+const SUSPECT_SCORE: u32 = PAUSE_SCORE - PROBATION_CRASH_SCORE;
 /// A replica that was absent may hold an outdated probation. It is obsolete once the region has committed
 /// the ticks of this many more probations.
 const OBSOLETE_PROBATION_COUNT: f64 = 5.0;
@@ -111,6 +113,40 @@ impl FailureHistory {
         self.version = (term, 0);
         let confirmed_score = self.probation_score * u32::from(self.has_confirmed_crash);
         self.compute_pause_deadline(context, state.get_id(), self.score.max(confirmed_score))
+    }
+
+    /// Like [`inherit_failures`](Self::inherit_failures) on a storage node, whose own failure says
+    /// nothing about the physics.
+    pub fn continue_history(&mut self, context: &Context, state: &RegionState, term: u64) -> Option<Duration> {
+        self.discard_obsolete(state.get_tick());
+        self.discard_obsolete_probation(state);
+        self.version = (term, 0);
+        let score = self.score.max(self.probation_score);
+        let is_running = state.get_lease().is_some();
+        self.compute_pause_deadline(context, state.get_id(), if is_running { 0 } else { score })
+    }
+
+    /// Counts the loss of a remote host, whose latest tick is `tick`, if its probation was open.
+    /// Returns the end of the pause that this causes.
+    pub fn record_host_loss(&mut self, context: &mut Context, region: RegionId, tick: u64) -> Option<Duration> {
+        self.discard_obsolete(tick);
+        self.has_open_attempt = false;
+        if !self.end_probation() {
+            return None;
+        }
+        self.probation_score = self.probation_score.saturating_add(PROBATION_CRASH_SCORE);
+        self.publish_history(context, region);
+        self.compute_pause_deadline(context, region, self.probation_score)
+    }
+
+    /// Returns the number of consecutive hosts that were lost soon after they had acquired the region.
+    pub fn count_host_crashes(&self) -> u32 {
+        self.probation_score / PROBATION_CRASH_SCORE
+    }
+
+    /// Returns whether the loss of one more such host would pause the region.
+    pub fn is_suspect(&self) -> bool {
+        self.probation_score >= SUSPECT_SCORE
     }
 
     /// Announces that the host is about to run `tick`, its first.

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod inputs;
+mod leases;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,7 +71,7 @@ impl RegionHost {
         prefetch_struct(replica);
         let leadership = replica.leadership.as_mut().ok_or(error)?;
         let (leader, start) = leadership.check_out_leader(context, &replica.state)?;
-        if let Some(time) = leadership.writer.schedule.next_tick_time {
+        if let Some(time) = leadership.get_next_tick_time() {
             let busy_tick_count = context.config.tuning.busy_tick_count;
             (self.frame_clock).record_tick(start.time, time - start.time, busy_tick_count);
         }
@@ -92,7 +93,7 @@ impl RegionHost {
         };
         let replica = self.find_leader(sealed.checkout).ok_or(error)?;
         let leadership = replica.leadership.as_mut().ok_or(error)?;
-        leadership.writer.schedule.record_cost(sealed.cost);
+        (leadership.writer.as_mut().ok_or(error)?.schedule).record_cost(sealed.cost);
         let (index, requires_advance) = leadership.stage_tick(context, &replica.state, tick);
         let commit_id = index.map(|index| CommitId {
             region,
@@ -114,9 +115,9 @@ impl RegionHost {
         if tick.is_poisoned() {
             self.discard_leader(context, checkout);
         } else if let Some(replica) = self.find_leader(checkout)
-            && let Some(leadership) = &mut replica.leadership
+            && let Some(writer) = replica.get_writer_mut()
         {
-            leadership.writer.leader = Some(tick.roll_back());
+            writer.leader = Some(tick.roll_back());
             if has_panicked {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Panic);
             }
@@ -198,7 +199,7 @@ impl RegionHost {
         };
         let exchange = &mut leadership.server.exchange;
         let result = receive_frame(context, node, &address, message, exchange, state);
-        if exchange.has_pending_work() {
+        if exchange.has_pending_work() || leadership.writer.is_none() {
             self.replicas.mark_dirty(address.to);
         }
         result
@@ -233,13 +234,13 @@ impl RegionHost {
     /// Passes the result of its request to the leader of `region`.
     pub fn handle_leader_response(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         region: RegionId,
         id: RequestId,
         result: RequestResult,
     ) {
         if let Some(leadership) = self.mark_leader_dirty(region) {
-            leadership.handle_response(context.now.monotonic, id, result);
+            leadership.handle_response(context, id, result);
         }
     }
 

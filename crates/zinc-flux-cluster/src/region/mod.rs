@@ -27,6 +27,7 @@ mod handover;
 mod history_scan;
 mod host;
 mod leadership;
+mod lease;
 mod local_context;
 mod message_router;
 mod overload_meter;

@@ -60,7 +60,7 @@ pub(super) fn prefetch_regions(replicas: &ReplicaSet, regions: impl Iterator<Ite
         .filter_map(|replica| replica.leadership.as_deref());
     for leadership in leaderships.clone() {
         leadership.server.exchange.prefetch_sessions();
-        leadership.writer.leader.as_deref().map(prefetch_struct);
+        leadership.get_leader().map(prefetch_struct);
         leadership.server.commit_queue.prefetch_oldest_record();
     }
     leaderships.for_each(|leadership| leadership.server.exchange.prefetch_buffers());

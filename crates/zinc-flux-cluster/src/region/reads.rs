@@ -166,6 +166,9 @@ fn evaluate_read(
             return read_frozen_feed(state, region, &request)
                 .ok_or(RequestError::RegionRemoved { region, heir });
         }
+        AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch)) => {
+            return Ok(RegionResponse::Receipt(state.build_delivery_receipt(&batch)));
+        }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadOccupancy) => {
             return Ok(RegionResponse::Occupancy(state.measure_occupancy()));
         }

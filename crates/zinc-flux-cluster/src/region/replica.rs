@@ -28,11 +28,13 @@ use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
+use super::lease::{EventHistory, ReplicaParts};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::state_jobs::StateJobs;
 use super::takeover::{TakeoverBudget, is_large_region};
 use super::tick_outcomes::TickOutcomes;
-use super::writer::build_ledger_config;
+use super::writer::{RegionWriter, build_ledger_config};
+use crate::config::NodeRole;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
@@ -99,6 +101,7 @@ pub(super) struct Replica {
     pub leadership: Option<Box<Leadership>>,
     pub tick_outcomes: TickOutcomes,
     pub failures: FailureHistory,
+    event_history: EventHistory,
     /// When the sweep of the committed accounts continues, if one is in progress.
     sweep_time: Option<Duration>,
     is_host_ready: bool,
@@ -110,6 +113,7 @@ impl Replica {
     pub fn new(context: &Context, state: RegionState, failures: FailureHistory) -> Self {
         let is_host_ready = !context.config.requires_region_ready;
         Self {
+            event_history: EventHistory::new(&state),
             state: ReplicaState::new(state),
             backlog: Backlog::default(),
             awaits_apply_job: false,
@@ -141,6 +145,9 @@ impl Replica {
         let record_bytes = record.len();
         context.slices.charge_cost(self.get_next_apply_cost());
         self.tick_outcomes.resolve_up_to(context, id);
+        if let Some(leases) = (self.leadership.as_mut()).and_then(|leadership| leadership.leases.as_mut()) {
+            leases.handle_commit(id.index, &record);
+        }
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
         let commit_queue =
             (self.leadership.as_ref()).map(|leadership| &leadership.server.commit_queue);
@@ -250,7 +257,7 @@ impl Replica {
                 handle_applied(
                     context,
                     cuts,
-                    self.leadership.as_deref_mut(),
+                    (self.leadership.as_deref_mut(), &mut self.event_history),
                     state,
                     &applied,
                 );
@@ -322,7 +329,7 @@ impl Replica {
             && self.state.is_new_key(*key)
         {
             self.failures.clear_failures(context, region);
-            leadership.writer.schedule.pause_deadline = None;
+            leadership.set_pause_deadline(context, None);
         }
         leadership.handle_request(
             context,
@@ -336,8 +343,12 @@ impl Replica {
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {
         let deadline = (self.failures).record_failure(context, self.state.get_id(), tick, failure);
         if let Some((deadline, leadership)) = deadline.zip(self.leadership.as_mut()) {
-            leadership.writer.schedule.pause_deadline = Some(deadline);
+            leadership.set_pause_deadline(context, Some(deadline));
         }
+    }
+
+    pub fn get_writer_mut(&mut self) -> Option<&mut RegionWriter> {
+        self.leadership.as_mut()?.writer.as_mut()
     }
 
     pub fn set_host_ready(&mut self, is_ready: bool) {
@@ -378,8 +389,8 @@ impl Replica {
         let mut evicted = EvictedAccounts::default();
         (self.state.get_account_pager()).adopt_packed(&accounts, evicts_accounts, &mut evicted);
         self.sweep_accounts(context, evicted);
-        if let Some(leadership) = &mut self.leadership {
-            (leadership.writer.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
+        if let Some(writer) = self.get_writer_mut() {
+            (writer.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
         }
     }
 
@@ -417,16 +428,22 @@ impl Replica {
         shared: &mut SharedResources,
     ) -> Result<Option<Duration>, FatalError> {
         let now = context.now.monotonic;
-        if let (None, Some(term)) = (&self.leadership, self.elected_term)
+        self.advance_leases(context, shared);
+        if self.leadership.as_deref().is_none_or(Leadership::needs_writer)
+            && let Some(term) = self.elected_term
             && condition.is_world_running
             && context.is_replicated(get_group_id(self.state.get_id()))
-            && !self.delegate_takeover(context, shared)
         {
-            if let Err(retry_time) = shared.takeover_budget.charge_region(now, &self.state) {
-                return Ok(Some(retry_time));
+            if self.state.get_lease().is_some() {
+                self.begin_leadership(context, condition, None, term);
+            } else if !self.delegate_takeover(context, shared) {
+                if let Err(retry_time) = shared.takeover_budget.charge_region(now, &self.state) {
+                    return Ok(Some(retry_time));
+                }
+                let leader = RegionLeader::new(&self.state, build_ledger_config(&context.config));
+                self.begin_leadership(context, condition, Some(leader.into()), term);
             }
-            let leader = RegionLeader::new(&self.state, build_ledger_config(&context.config));
-            self.begin_leadership(context, condition, leader.into(), term);
+            self.advance_leases(context, shared);
         }
         self.update_host(context, condition);
         self.update_electability(context, condition);
@@ -462,7 +479,7 @@ impl Replica {
     /// Returns whether the commit of the next tick is expected to advance the replica before `time`.
     pub fn expects_commit_before(&self, time: Duration) -> bool {
         (self.leadership.as_ref())
-            .and_then(|leadership| leadership.writer.schedule.next_tick_time)
+            .and_then(|leadership| leadership.get_next_tick_time())
             .is_some_and(|tick_time| tick_time + COMMIT_DELAY_MARGIN < time)
     }
 
@@ -471,44 +488,79 @@ impl Replica {
         self.leadership.as_deref().map(prefetch_struct);
     }
 
+    fn advance_leases(&mut self, context: &mut Context, shared: &mut SharedResources) {
+        if let Some(Leadership {
+            writer,
+            server,
+            leases: Some(leases),
+        }) = self.leadership.as_deref_mut()
+        {
+            let parts = ReplicaParts {
+                state: &self.state,
+                backlog: self.backlog.get_records(),
+                events: &self.event_history,
+                failures: &mut self.failures,
+                snapshot_jobs: &mut shared.snapshot_jobs,
+            };
+            leases.advance(context, server, writer, parts);
+        }
+    }
+
+    /// Creates the leadership of `term` unless it exists, and its local writer if there is a `leader`.
     fn begin_leadership(
         &mut self,
         context: &mut Context,
         condition: NodeCondition,
-        leader: Box<RegionLeader>,
+        leader: Option<Box<RegionLeader>>,
         term: u64,
     ) {
+        let is_new = self.leadership.is_none();
+        let leadership = (self.leadership)
+            .get_or_insert_with(|| Leadership::new(context, &self.state, term).into());
+        if let Some(leader) = leader {
+            leadership.start_writer(context, &self.state, leader);
+        }
+        if !is_new {
+            return;
+        }
         // The whole log is applied, so a tick that has not been seen is not in it.
         (self.tick_outcomes).resolve_all(context, CommitOutcome::Discarded);
-        let mut leadership = Box::new(Leadership::new(context, &self.state, leader, term));
-        leadership.writer.schedule.pause_deadline =
-            self.failures.inherit_failures(context, &self.state, term);
+        let pause_deadline = match context.config.role {
+            NodeRole::Embedded => self.failures.inherit_failures(context, &self.state, term),
+            NodeRole::Storage => self.failures.continue_history(context, &self.state, term),
+        };
+        leadership.set_pause_deadline(context, pause_deadline);
         if condition.is_shutting_down {
             leadership.server.handover.request(None);
         }
-        self.leadership = Some(leadership);
     }
 
-    /// Tells the host whether it must tick the region, and at which rate.
+    /// Tells this node's own host whether it must tick the region, and at which rate.
     fn update_host(&mut self, context: &mut Context, condition: NodeCondition) {
-        let Some(leadership) = &mut self.leadership else {
+        let leadership = self.leadership.as_deref_mut();
+        let Some(Leadership {
+            writer: Some(writer),
+            server,
+            ..
+        }) = leadership.filter(|_| context.config.role == NodeRole::Embedded)
+        else {
             return;
         };
-        let schedule = &mut leadership.writer.schedule;
+        let schedule = &mut writer.schedule;
         (schedule.pause_deadline).take_if(|deadline| *deadline <= context.now.monotonic);
-        let Some(leader) = &leadership.writer.leader else {
+        let Some(leader) = &writer.leader else {
             return;
         };
         let may_tick = self.is_host_ready
             && leader.get_phase() == RegionPhase::Active
             && !condition.is_shutting_down
-            && !leadership.server.handover.is_active()
+            && !server.handover.is_active()
             && schedule.pause_deadline.is_none();
         if !may_tick {
             return self.release_from_host(context);
         }
         let (term, tick, tick_rate) = (
-            leadership.server.term,
+            server.term,
             leader.get_tick(),
             leader.get_tick_rate(),
         );
@@ -531,11 +583,11 @@ impl Replica {
     }
 
     fn release_from_host(&mut self, context: &mut Context) {
-        if let Some(leadership) = &mut self.leadership
-            && leadership.writer.schedule.tick_rate.take().is_some()
+        if let Some(writer) = self.get_writer_mut()
+            && writer.schedule.tick_rate.take().is_some()
         {
-            leadership.writer.schedule.next_tick_time = None;
-            if leadership.writer.leader.is_some() {
+            writer.schedule.next_tick_time = None;
+            if writer.leader.is_some() {
                 self.failures.retract_attempt(context, &self.state);
             }
             context.emit_event(self.state.get_id(), HostEventKind::RegionReleased);
@@ -545,10 +597,7 @@ impl Replica {
     /// Steers elections away from a host that cannot tick. Replication moves the leadership of an
     /// unelectable replica at once, so a planned handover first gets to log the deferred flow.
     fn update_electability(&mut self, context: &mut Context, condition: NodeCondition) {
-        let has_open_tick = self
-            .leadership
-            .as_ref()
-            .is_some_and(|leadership| leadership.writer.leader.is_none());
+        let has_open_tick = self.get_writer_mut().is_some_and(|writer| writer.leader.is_none());
         let is_available = self.is_host_ready && !condition.is_shutting_down;
         let is_electable = match condition.has_hung_tick {
             true => self.is_electable && has_open_tick,
@@ -570,7 +619,7 @@ impl Replica {
 fn handle_applied(
     context: &mut Context,
     (cut_retention, snapshot_jobs): (&mut CutRetention, &mut SnapshotJobs),
-    leadership: Option<&mut Leadership>,
+    (leadership, event_history): (Option<&mut Leadership>, &mut EventHistory),
     state: &mut RegionState,
     applied: &AppliedRecord,
 ) {
@@ -585,7 +634,11 @@ fn handle_applied(
         cut_retention.track_snapshot(now, state, marker.epoch, leadership.is_some());
         snapshot_jobs.start_cut_job(context, state, marker.epoch, SnapshotUse::Retention);
     }
+    let has_events = context.config.role == NodeRole::Storage && event_history.add_record(applied);
     if let Some(leadership) = leadership {
         leadership.handle_applied(context, state, applied);
+        if let Some(leases) = leadership.leases.as_mut().filter(|_| has_events) {
+            leases.report_commits(context, &leadership.server, (state, event_history));
+        }
     }
 }

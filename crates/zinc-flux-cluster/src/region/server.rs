@@ -101,6 +101,12 @@ impl RegionServer {
         Some(0)
     }
 
+    /// Obtains the link input and the receipts again that another writer has taken, or that were lost.
+    pub fn restart_writer_input(&mut self, state: &RegionState) {
+        self.exchange.restart_input(state);
+        self.delivery_sender = DeliverySender::default();
+    }
+
     /// Releases the frames of `tick`, and returns whether it has responses. These are sent once
     /// `state` has applied it.
     pub fn release_tick(

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use zinc_flux_blob::BlobError;
@@ -21,7 +22,12 @@ pub(super) enum SnapshotUse {
     Retention,
     /// A read of these bytes of a cut.
     Read(ReplyTo, Range<usize>),
+    /// A remote host that is to take the lease of the region.
+    Host(RegionId, PackedSnapshot),
 }
+
+/// A snapshot with its blobs, once its job has run. It is `None` if a blob cannot be read.
+pub(super) type PackedSnapshot = Arc<OnceLock<Option<Bytes>>>;
 
 pub(super) struct SnapshotJob {
     snapshot: LazySnapshot,
@@ -38,6 +44,8 @@ impl SnapshotJob {
         let result = self.snapshot.encode_with_blobs();
         if let (SnapshotUse::Read(_, range), None) = (&self.snapshot_use, &self.part) {
             self.part = Some(result.and_then(|snapshot| snapshot.read_packed_range(range.clone())));
+        } else if let SnapshotUse::Host(_, packed) = &self.snapshot_use {
+            packed.get_or_init(|| result.and_then(|snapshot| snapshot.pack()).ok());
         }
     }
 
@@ -65,6 +73,12 @@ impl SnapshotJob {
                     .replication
                     .report_damage(crate::message::get_group_id(region));
                 context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
+            }
+            (SnapshotUse::Host(region, packed), _) => {
+                if packed.get() == Some(&None) {
+                    (context.replication).report_damage(crate::message::get_group_id(region));
+                }
+                context.host_sessions.mark_region_changed(region);
             }
             _ => {}
         }

@@ -109,8 +109,8 @@ impl RegionHost {
         error: &BlobError,
     ) {
         let group = get_group_id(region);
-        if let Some(leadership) = self.mark_leader_dirty(region) {
-            for reply_to in leadership.writer.writes.state_gate.take_origins() {
+        if let Some(writer) = (self.mark_leader_dirty(region)).and_then(|leadership| leadership.writer.as_mut()) {
+            for reply_to in writer.writes.state_gate.take_origins() {
                 context.redirect_origin(reply_to, group);
             }
         }

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::get_group_id;
 use crate::region::apply_jobs::Loan;
+use crate::region::lease::EventHistory;
 use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
 use crate::region::writer::build_ledger_config;
 
@@ -112,6 +113,7 @@ impl Replica {
         shared: &mut SharedResources,
         state: RegionState,
     ) {
+        self.event_history = EventHistory::new(&state);
         let previous_state = std::mem::replace(&mut *self.state, state);
         self.is_discarded = false;
         if previous_state.get_accounts().len()
@@ -151,7 +153,7 @@ impl Replica {
                 if let Some(term) = self.elected_term
                     && context.is_replicated(get_group_id(region))
                 {
-                    self.begin_leadership(context, condition, leader, term);
+                    self.begin_leadership(context, condition, Some(leader), term);
                 }
             }
             StateOutput::Dropped => {}
@@ -175,8 +177,8 @@ impl Replica {
         (self.backlog).remove_records(&mut shared.backlogs, summaries.len());
         for applied in summaries {
             let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
-            let leadership = self.leadership.as_deref_mut();
-            handle_applied(context, cuts, leadership, &mut self.state, applied);
+            let readers = (self.leadership.as_deref_mut(), &mut self.event_history);
+            handle_applied(context, cuts, readers, &mut self.state, applied);
         }
     }
 
