@@ -17,15 +17,14 @@ use crate::message::{HostDescriptor, HostId};
 const MAX_LATENESS: Duration = Duration::from_millis(50);
 /// Its session ends if it stays silent for this much longer.
 const PING_TIMEOUT: Duration = Duration::from_millis(150);
-/// The same two durations for a host that owes nothing.
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(2);
+/// Every host is pinged at this interval, from which it knows that this node is alive.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of that ping.
 const IDLE_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A timer that fires this late shows that this node was stalled, and may not have read an answer yet.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 /// A session ends unless it is welcomed within this time.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest time between two checks of all sessions.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the hash that nodes store in place of a token's `secret`.
 pub fn hash_secret(secret: &str) -> [u8; 32] {
@@ -100,6 +99,7 @@ pub(crate) struct HostSessions {
     /// Whether a lease has changed that the directory has not been told of.
     pub has_lease_change: bool,
     next_check_time: Duration,
+    next_ping_time: Duration,
     outbox: Outbox,
     closed_sessions: VecDeque<SessionId>,
 }
@@ -215,12 +215,14 @@ impl HostSessions {
         if self.get_next_timeout().is_none_or(|time| now < time) {
             return;
         }
-        self.next_check_time = now + CHECK_INTERVAL;
+        let is_ping_due = now >= self.next_ping_time;
+ if is_ping_due { self.next_ping_time = now + PING_INTERVAL; }
+ self.next_check_time = self.next_ping_time;
         let (mut idle_sessions, mut silent_sessions) = (Vec::new(), Vec::new());
         for (&id, session) in &mut self.sessions {
             let Some(ping) = &mut session.ping else {
                 idle_sessions
-                    .extend((now >= session.receive_time + MAX_IDLE_DURATION).then_some(id));
+                    .extend(is_ping_due.then_some(id));
                 continue;
             };
             if now > ping.deadline + MAX_TIMER_LATENESS && !ping.was_extended {

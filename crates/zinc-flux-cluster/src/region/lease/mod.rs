@@ -303,8 +303,8 @@ impl LeaseManager {
                     self.propose_holder(context, server, parts.state, successor);
                 }
             }
-            None if successor.is_some() && self.is_due(now, self.grant_time) => {
-                if let Some(mut local_writer) = writer.take() {
+            None => {
+                if successor.is_some() && self.is_due(now, self.grant_time) && let Some(mut local_writer) = writer.take() {
                     local_writer.append_checkpoint(&mut LocalContext::new(context, server, parts.state));
                     for reply_to in local_writer.into_origins(context.get_writer_resources()) {
                         context.redirect_origin(reply_to, get_group_id(server.region));
@@ -312,7 +312,6 @@ impl LeaseManager {
                     self.propose_holder(context, server, parts.state, successor);
                 }
             }
-            None => {}
         }
     }
 
