@@ -171,9 +171,11 @@ impl Context {
             || (self.replication.get_route(group)).is_some_and(|route| route.voters.len() >= 2)
     }
 
-    /// Passes an event to this node's own host, which a storage node lacks.
+    /// Passes an event to this node's own host. A storage node has none, and only measures its links.
     pub(crate) fn emit_event(&mut self, region: RegionId, kind: HostEventKind) {
-        if self.config.role == NodeRole::Storage {
+        if self.config.role == NodeRole::Storage
+            && !matches!(kind, HostEventKind::InboundSequenceHeld { .. })
+        {
             return;
         }
         self.events.push_back(HostEvent {

@@ -303,7 +303,8 @@ impl HostGateway {
         } else if let Some((session, host_id)) = self.host_ids.remove(&id) {
             self.node_ids.remove(&(session, host_id));
             if let Ok(Response::Control(ControlResponse::View(view))) = &mut result {
-                Arc::make_mut(view).tokens.clear();
+                // The host substitutes its own view, which the update below completes.
+                *view = Arc::default();
             }
             self.update_sessions(context);
             (context.host_sessions)

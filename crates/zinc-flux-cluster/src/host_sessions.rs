@@ -216,13 +216,14 @@ impl HostSessions {
             return;
         }
         let is_ping_due = now >= self.next_ping_time;
- if is_ping_due { self.next_ping_time = now + PING_INTERVAL; }
- self.next_check_time = self.next_ping_time;
+        if is_ping_due {
+            self.next_ping_time = now + PING_INTERVAL;
+        }
+        self.next_check_time = self.next_ping_time;
         let (mut idle_sessions, mut silent_sessions) = (Vec::new(), Vec::new());
         for (&id, session) in &mut self.sessions {
             let Some(ping) = &mut session.ping else {
-                idle_sessions
-                    .extend(is_ping_due.then_some(id));
+                idle_sessions.extend(is_ping_due.then_some(id));
                 continue;
             };
             if now > ping.deadline + MAX_TIMER_LATENESS && !ping.was_extended {
@@ -275,7 +276,9 @@ impl HostSessions {
     }
 
     pub fn find_offer(&self, host: HostId, region: RegionId) -> Option<RegionOffer> {
-        self.offers.get(&(region, self.find_session(host)?)).copied()
+        self.offers
+            .get(&(region, self.find_session(host)?))
+            .copied()
     }
 
     /// Records that the host of session `id` has been told the end of its lease of `epoch`.

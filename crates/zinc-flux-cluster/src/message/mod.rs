@@ -5,7 +5,6 @@
 mod account;
 mod control;
 mod error;
-#[allow(dead_code, reason = "the senders of some messages are incomplete")]
 pub(crate) mod host;
 pub(crate) mod peer;
 mod read_batch;

@@ -99,15 +99,23 @@ impl NodeCore {
             } => (self.host_gateway).send_writer_request(context, (session, id), request, timeout),
             HostMessage::Pong => {}
             HostMessage::Draining => context.host_sessions.mark_draining(session),
-            HostMessage::SnapshotReceived { region, follow_id, byte_count } => {
-                (self.regions).handle_follower_progress(context, (region, follow_id), Some(byte_count))
-            }
+            HostMessage::SnapshotReceived {
+                region,
+                follow_id,
+                byte_count,
+            } => (self.regions).handle_follower_progress(
+                context,
+                (region, follow_id),
+                Some(byte_count),
+            ),
             HostMessage::Prepared { region, follow_id } => {
                 (self.regions).handle_follower_progress(context, (region, follow_id), None)
             }
-            HostMessage::Lease { region, epoch, message } => {
-                (self.regions).handle_holder_message(context, session, (region, epoch), message)
-            }
+            HostMessage::Lease {
+                region,
+                epoch,
+                message,
+            } => (self.regions).handle_holder_message(context, session, (region, epoch), message),
         }
     }
 

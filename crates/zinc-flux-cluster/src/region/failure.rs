@@ -117,7 +117,12 @@ impl FailureHistory {
 
     /// Like [`inherit_failures`](Self::inherit_failures) on a storage node, whose own failure says
     /// nothing about the physics.
-    pub fn continue_history(&mut self, context: &Context, state: &RegionState, term: u64) -> Option<Duration> {
+    pub fn continue_history(
+        &mut self,
+        context: &Context,
+        state: &RegionState,
+        term: u64,
+    ) -> Option<Duration> {
         self.discard_obsolete(state.get_tick());
         self.discard_obsolete_probation(state);
         self.version = (term, 0);
@@ -128,7 +133,12 @@ impl FailureHistory {
 
     /// Counts the loss of a remote host, whose latest tick is `tick`, if its probation was open.
     /// Returns the end of the pause that this causes.
-    pub fn record_host_loss(&mut self, context: &mut Context, region: RegionId, tick: u64) -> Option<Duration> {
+    pub fn record_host_loss(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        tick: u64,
+    ) -> Option<Duration> {
         self.discard_obsolete(tick);
         self.has_open_attempt = false;
         if !self.end_probation() {

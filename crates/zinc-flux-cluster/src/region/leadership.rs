@@ -20,8 +20,8 @@ use crate::config::NodeRole;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus, RequestError, RequestId,
-    RequestResult, Response, get_group_id,
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus, RequestError,
+    RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -50,11 +50,21 @@ impl Leadership {
     }
 
     /// `leader` must have been created from `state`.
-    pub fn start_writer(&mut self, context: &mut Context, state: &ReplicaState, leader: Box<RegionLeader>) {
+    pub fn start_writer(
+        &mut self,
+        context: &mut Context,
+        state: &ReplicaState,
+        leader: Box<RegionLeader>,
+    ) {
         let history = self.server.build_history_context(context);
         let mut local = LocalContext::new(context, &mut self.server, state);
         let writes = (self.leases.as_mut()).map(|leases| leases.take_writes(&mut local));
-        let writer = (self.writer).insert(RegionWriter::new(&mut local, leader, state.get_epoch(), history));
+        let writer = (self.writer).insert(RegionWriter::new(
+            &mut local,
+            leader,
+            state.get_epoch(),
+            history,
+        ));
         if has_unfinished_recovery(state, self.server.term)
             && let Some(leader) = &mut writer.leader
         {
@@ -94,7 +104,10 @@ impl Leadership {
         let is_leading = !self.server.handover.is_active()
             && (context.replication).is_leader(get_group_id(self.server.region));
         let region = self.server.region;
-        let writer = self.writer.as_mut().ok_or(TickError::NotLeader { region })?;
+        let writer = self
+            .writer
+            .as_mut()
+            .ok_or(TickError::NotLeader { region })?;
         let mut local = LocalContext::new(context, &mut self.server, state);
         writer.check_out_leader(&mut local, is_leading)
     }
@@ -121,8 +134,8 @@ impl Leadership {
         (self.server).handle_applied(context, state, applied, |context, event| {
             context.emit_event(region, event);
             if let Some(writer) = &mut self.writer {
- writer.handle_committed_event(event);
-}
+                writer.handle_committed_event(event);
+            }
         });
     }
 
@@ -135,19 +148,21 @@ impl Leadership {
     ) {
         let Self { writer, server, .. } = self;
         if let Handover::Requested { successor } = server.handover
-            && (writer.as_mut()).is_none_or(|writer| writer.append_checkpoint(&mut LocalContext::new(context, server, state)))
+            && (writer.as_mut()).is_none_or(|writer| {
+                writer.append_checkpoint(&mut LocalContext::new(context, server, state))
+            })
         {
             server.handover =
                 Handover::begin_drain(context, get_group_id(server.region), successor);
         }
         (server.handover).advance(context, server.commit_queue.count_records() == 0);
         if let Some(writer) = writer {
-        let marker_gate = &mut writer.writes.marker_gate;
-        marker_gate.observe_marker(server.exchange.get_received_marker());
-        marker_gate.request_admission(context.now.monotonic, state, pacer);
-        let may_write = !server.handover.is_active();
-        writer.advance(&mut LocalContext::new(context, server, state), may_write);
-}
+            let marker_gate = &mut writer.writes.marker_gate;
+            marker_gate.observe_marker(server.exchange.get_received_marker());
+            marker_gate.request_admission(context.now.monotonic, state, pacer);
+            let may_write = !server.handover.is_active();
+            writer.advance(&mut LocalContext::new(context, server, state), may_write);
+        }
         server.advance(context, state);
     }
 
@@ -165,7 +180,7 @@ impl Leadership {
                 return context.respond(reply_to, Ok(Response::Region(response)));
             }
             AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(_, settled_epoch)) => {
-self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
+                self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
             }
             _ => {}
         }
@@ -207,7 +222,9 @@ self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
         let sender = &mut self.server.delivery_sender;
         if !sender.is_awaiting(id) {
-            if let Some(writer) = &mut self.writer { writer.writes.handle_response(id, result); }
+            if let Some(writer) = &mut self.writer {
+                writer.writes.handle_response(id, result);
+            }
         } else if let Some(receipt) = sender.handle_response(context.now.monotonic, id, &result) {
             self.send_notice(context, receipt);
         }
@@ -243,8 +260,9 @@ self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
         if let Some(leases) = self.leases {
             leases.redirect_requests(context, &self.server);
         }
-        let write_origins = (self.writer)
-            .map_or_else(Vec::new, |writer| writer.into_origins(context.get_writer_resources()));
+        let write_origins = (self.writer).map_or_else(Vec::new, |writer| {
+            writer.into_origins(context.get_writer_resources())
+        });
         for reply_to in self.server.into_origins().chain(write_origins) {
             context.redirect_origin(reply_to, group);
         }
@@ -253,8 +271,12 @@ self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let timeouts = [
             self.server.get_next_timeout(now),
-            self.writer.as_ref().and_then(|writer| writer.get_next_timeout(now)),
-self.leases.as_ref().and_then(|leases| leases.get_next_timeout()),
+            self.writer
+                .as_ref()
+                .and_then(|writer| writer.get_next_timeout(now)),
+            self.leases
+                .as_ref()
+                .and_then(|leases| leases.get_next_timeout()),
         ];
         timeouts.into_iter().flatten().min()
     }

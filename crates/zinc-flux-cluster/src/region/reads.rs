@@ -167,7 +167,9 @@ fn evaluate_read(
                 .ok_or(RequestError::RegionRemoved { region, heir });
         }
         AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch)) => {
-            return Ok(RegionResponse::Receipt(state.build_delivery_receipt(&batch)));
+            return Ok(RegionResponse::Receipt(
+                state.build_delivery_receipt(&batch),
+            ));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadOccupancy) => {
             return Ok(RegionResponse::Occupancy(state.measure_occupancy()));

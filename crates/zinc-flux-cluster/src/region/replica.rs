@@ -145,7 +145,9 @@ impl Replica {
         let record_bytes = record.len();
         context.slices.charge_cost(self.get_next_apply_cost());
         self.tick_outcomes.resolve_up_to(context, id);
-        if let Some(leases) = (self.leadership.as_mut()).and_then(|leadership| leadership.leases.as_mut()) {
+        if let Some(leases) =
+            (self.leadership.as_mut()).and_then(|leadership| leadership.leases.as_mut())
+        {
             leases.handle_commit(id.index, &record);
         }
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
@@ -429,7 +431,10 @@ impl Replica {
     ) -> Result<Option<Duration>, FatalError> {
         let now = context.now.monotonic;
         self.advance_leases(context, shared);
-        if self.leadership.as_deref().is_none_or(Leadership::needs_writer)
+        if self
+            .leadership
+            .as_deref()
+            .is_none_or(Leadership::needs_writer)
             && let Some(term) = self.elected_term
             && condition.is_world_running
             && context.is_replicated(get_group_id(self.state.get_id()))
@@ -559,11 +564,7 @@ impl Replica {
         if !may_tick {
             return self.release_from_host(context);
         }
-        let (term, tick, tick_rate) = (
-            server.term,
-            leader.get_tick(),
-            leader.get_tick_rate(),
-        );
+        let (term, tick, tick_rate) = (server.term, leader.get_tick(), leader.get_tick_rate());
         if schedule.tick_rate.is_some() {
             (self.failures).advance_probation(context, &self.state, tick);
         }
@@ -597,7 +598,9 @@ impl Replica {
     /// Steers elections away from a host that cannot tick. Replication moves the leadership of an
     /// unelectable replica at once, so a planned handover first gets to log the deferred flow.
     fn update_electability(&mut self, context: &mut Context, condition: NodeCondition) {
-        let has_open_tick = self.get_writer_mut().is_some_and(|writer| writer.leader.is_none());
+        let has_open_tick = self
+            .get_writer_mut()
+            .is_some_and(|writer| writer.leader.is_none());
         let is_available = self.is_host_ready && !condition.is_shutting_down;
         let is_electable = match condition.has_hung_tick {
             true => self.is_electable && has_open_tick,

@@ -9,6 +9,7 @@ use super::region::decline_lease;
 use crate::error::{FatalError, PacketError};
 use crate::message::MemberState;
 use crate::message::host::{HostAssignment, HostMessage, LeaderMessage, StorageMessage};
+use crate::message::{ControlResponse, Response};
 
 impl HostCore {
     pub(super) fn handle_message(
@@ -80,7 +81,13 @@ impl HostCore {
                         lease.handle_response(id, result);
                     }
                 }
-                None => (self.requests).handle_response(context.now.monotonic, id, result),
+                None => {
+                    let mut result = result;
+                    if let Ok(Response::Control(ControlResponse::View(view))) = &mut result {
+                        *view = context.view.clone();
+                    }
+                    (self.requests).handle_response(context.now.monotonic, id, result)
+                }
             },
             StorageMessage::Ping => context.sessions.send_message(node, &HostMessage::Pong),
         }

@@ -108,7 +108,8 @@ impl TestHost {
 
     fn run_due_ticks(&mut self, now: Now, traces: &mut BTreeMap<RegionId, RegionTrace>) {
         let core = self.core.as_mut().expect("the host is running");
-        let due_ticks = (self.next_tick_times.iter_mut()).filter(|(_, time)| **time <= now.monotonic);
+        let due_ticks =
+            (self.next_tick_times.iter_mut()).filter(|(_, time)| **time <= now.monotonic);
         for (&region, tick_time) in due_ticks {
             let Ok(checkout) = core.check_out_region(now, region) else {
                 continue;
@@ -125,15 +126,15 @@ impl TestHost {
                 None => {}
             }
             spread_ore(&mut tick);
-            let number = tick.get_number();
-            trace.rewound_tick_count = (INITIAL_CELL_VALUE + number).abs_diff(tick.get_cell(ORE, 6));
+            let number = tick.get_tick();
+            trace.rewound_tick_count =
+                (INITIAL_CELL_VALUE + number).abs_diff(tick.get_cell(ORE, 6));
             if let Some(time) = trace.last_tick_time.replace(now.monotonic) {
                 trace.max_tick_gap = trace.max_tick_gap.max(now.monotonic - time);
             }
-            let commit_id = core.stage_tick(now, tick.seal(Duration::from_micros(100)));
+            let commit_id = core.commit_tick(now, tick.seal(Duration::from_micros(100)));
             self.unresolved_ticks.insert(commit_id.unwrap(), number);
         }
-        core.flush_ticks();
     }
 }
 
@@ -182,7 +183,7 @@ impl TestCluster {
         (self.fleet.traces.values_mut()).for_each(|trace| trace.max_tick_gap = Duration::ZERO);
     }
 
-    pub(crate) fn run_hosts(&mut self) {
+    pub fn run_hosts(&mut self) {
         for index in 0..self.fleet.hosts.len() {
             let mut host = std::mem::take(&mut self.fleet.hosts[index]);
             self.deliver_host_packets(&mut host);
@@ -191,15 +192,16 @@ impl TestCluster {
             }
             self.fleet.hosts[index] = host;
         }
-        for node in 0..self.nodes.len() as u32 {
-            self.collect_session_output(node);
-        }
     }
 
     fn deliver_host_packets(&mut self, host: &mut TestHost) {
         let now = self.get_now();
-        let open_connections = host.connections.iter_mut().map(|(node, connection)| (*node, connection));
-        let closed_connections = (host.closed_connections.iter_mut()).map(|(node, connection)| (*node, connection));
+        let open_connections = host
+            .connections
+            .iter_mut()
+            .map(|(node, connection)| (*node, connection));
+        let closed_connections =
+            (host.closed_connections.iter_mut()).map(|(node, connection)| (*node, connection));
         for (node, connection) in closed_connections.chain(open_connections) {
             if host.blocked_nodes.contains(&node) || !self.list_reachable_nodes().contains(&node) {
                 continue;
@@ -220,15 +222,16 @@ impl TestCluster {
             return;
         };
         host.connections.retain(|&node, connection| {
-            let is_blocked =
-                host.blocked_nodes.contains(&node) || self.nodes[node as usize].partition_index != 0;
+            let is_blocked = host.blocked_nodes.contains(&node)
+                || self.nodes[node as usize].partition_index != 0;
             while let Some(packet) = connection.to_host.pop_front_if(|_| !is_blocked) {
                 host.has_input = true;
                 let Some(packet) = packet else {
                     core.handle_peer_disconnected(now, NodeId(node));
                     return false;
                 };
-                core.handle_packet(now, NodeId(node), packet.into()).unwrap();
+                core.handle_packet(now, NodeId(node), packet.into())
+                    .unwrap();
             }
             true
         });
@@ -243,16 +246,21 @@ impl TestCluster {
         let Some(core) = &mut host.core else {
             return;
         };
-        let is_due = core.get_next_timeout().is_some_and(|time| time <= now.monotonic);
+        let is_due = core
+            .get_next_timeout()
+            .is_some_and(|time| time <= now.monotonic);
         if !std::mem::take(&mut host.has_input) && !is_due {
             return;
         }
         core.process(now);
-        self.responses.extend(std::iter::from_fn(|| core.poll_response()));
+        self.responses
+            .extend(std::iter::from_fn(|| core.poll_response()));
         let closed_nodes: Vec<_> = std::iter::from_fn(|| core.poll_closed_session()).collect();
         let packets: Vec<_> = std::iter::from_fn(|| core.poll_transmit()).collect();
         let is_finished = core.is_shutdown_complete();
-        closed_nodes.into_iter().for_each(|node| host.close_connection(node.0));
+        closed_nodes
+            .into_iter()
+            .for_each(|node| host.close_connection(node.0));
         for (NodeId(node), mut packet) in packets {
             if let Some(filter) = &mut host.packet_filter {
                 filter(&mut packet);
@@ -288,10 +296,14 @@ impl TestCluster {
                 }
                 HostEventKind::RegionReleased => _ = host.next_tick_times.remove(&region),
                 HostEventKind::CommitResolved { commit_id, outcome } => {
-                    let tick = (host.unresolved_ticks.remove(&commit_id)).expect("a tick has one outcome");
+                    let tick =
+                        (host.unresolved_ticks.remove(&commit_id)).expect("a tick has one outcome");
                     if outcome == CommitOutcome::Committed {
                         let trace = self.fleet.traces.entry(region).or_default();
-                        assert!(trace.committed_ticks.insert(tick), "tick {tick} of region {region} committed twice");
+                        assert!(
+                            trace.committed_ticks.insert(tick),
+                            "tick {tick} of region {region} committed twice"
+                        );
                         self.commit_times.insert(region, event.time);
                     }
                 }
@@ -300,13 +312,14 @@ impl TestCluster {
         }
     }
 
-    fn collect_session_output(&mut self, node: u32) {
+    pub fn collect_session_output(&mut self, node: u32) {
         let boot_id = self.get_boot_id(node);
         while let Some((session, output)) = self.poll_host_output(node) {
-            let mut connections = (self.fleet.hosts.iter_mut()).filter_map(|host| host.connections.get_mut(&node));
-            if let Some(connection) =
-                connections.find(|connection| (Some(connection.boot_id), connection.session) == (boot_id, session))
-            {
+            let mut connections =
+                (self.fleet.hosts.iter_mut()).filter_map(|host| host.connections.get_mut(&node));
+            if let Some(connection) = connections.find(|connection| {
+                (Some(connection.boot_id), connection.session) == (boot_id, session)
+            }) {
                 connection.to_host.push_back(match output {
                     SessionOutput::Packet(packet) => Some(packet),
                     SessionOutput::Close => None,

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use zinc_flux_cluster::{
     CommitOutcome, CoreConfig, FatalError, HostEvent, HostEventKind, NodeCore, NodeId, Now,
-    RegionTick, Request, RequestId, RequestResult,
+    RegionTick, Request, RequestId, RequestResult, SessionId, SessionOutput,
 };
 use zinc_flux_ledger::{Flux, QuantityId, RegionId, WorldId};
 use zinc_flux_storage::{Recovered, SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
+
+use crate::fleet::Fleet;
 
 const STEP_DURATION: Duration = Duration::from_millis(1);
 const WORLD_ID: u128 = 7;
@@ -19,6 +21,7 @@ const SEED_COUNT: u32 = 3;
 pub const ORE: QuantityId = QuantityId(0);
 
 struct Process {
+    boot_id: u64,
     core: NodeCore,
     writer: WalWriter,
     /// The batch being synced, and the time at which the sync ends.
@@ -87,6 +90,7 @@ impl TestNode {
 pub struct TestCluster {
     pub time: Duration,
     pub nodes: Vec<TestNode>,
+    pub fleet: Fleet,
     /// Adjusts the settings of each node that starts.
     pub configure_node: fn(&mut CoreConfig),
     /// The cost that the host reports for each tick of a region; zero if absent.
@@ -115,6 +119,7 @@ impl TestCluster {
         let mut cluster = Self {
             time: Duration::ZERO,
             nodes: Vec::new(),
+            fleet: Fleet::default(),
             configure_node,
             tick_costs: BTreeMap::new(),
             commit_times: BTreeMap::new(),
@@ -167,6 +172,15 @@ impl TestCluster {
         &mut process.core
     }
 
+    /// Returns what distinguishes the running process of `node` from its others.
+    pub fn get_boot_id(&self, node: u32) -> Option<u64> {
+        Some(self.nodes[node as usize].process.as_ref()?.boot_id)
+    }
+
+    pub fn poll_host_output(&mut self, node: u32) -> Option<(SessionId, SessionOutput)> {
+        (self.nodes[node as usize].process.as_mut()?.core).poll_host_output()
+    }
+
     pub fn add_node(&mut self) -> u32 {
         let node = self.nodes.len() as u32;
         self.nodes.push(TestNode::default());
@@ -190,6 +204,7 @@ impl TestCluster {
         let (wal, writer, recovered) = zinc_flux_storage::open(disk, storage_config).unwrap();
         let core = NodeCore::new(config, wal, recovered, self.get_now()).unwrap();
         self.nodes[node as usize].process = Some(Process {
+            boot_id: self.start_count,
             core,
             writer,
             batch: None,
@@ -214,6 +229,7 @@ impl TestCluster {
     /// Stops `node` and closes its connections, like SIGKILL.
     pub fn kill_process(&mut self, node: u32) {
         self.kill_node(node);
+        (self.fleet.hosts.iter_mut()).for_each(|host| host.reset_connection(node));
         let now = self.get_now();
         for peer in self.list_reachable_nodes() {
             self.get_core(peer)
@@ -315,10 +331,12 @@ impl TestCluster {
                 }
             }
         }
+        self.run_hosts();
         for node in 0..self.nodes.len() {
             if self.time.as_millis() % 100 >= self.nodes[node].stall_ms {
                 self.run_node(node as u32, self.nodes[node].apply_clock_offset(now));
             }
+            self.collect_session_output(node as u32);
         }
     }
 

@@ -12,12 +12,14 @@ use zinc_flux_cluster::{
     RequestId, Response,
 };
 use zinc_flux_ledger::audit::AuditVerdict;
-use zinc_flux_ledger::{AccountId, CommandOutcome, Operation, RegionId};
+use zinc_flux_ledger::{AccountId, CommandOutcome, RegionId};
 
 use crate::fleet::{BOOTSTRAP_TOKEN, PhysicsFault};
 use crate::harness::TestCluster;
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
-use crate::topology::{DUNGEON, build_addition, build_quantity_request, build_region, carry_player};
+use crate::topology::{
+    DUNGEON, build_addition, build_quantity_request, build_region, carry_player,
+};
 
 /// Sends [`mine_ore`] to region 0 at every step, and checks that each command takes effect once.
 #[derive(Default)]
@@ -30,7 +32,8 @@ impl Miner {
         for _ in 0..step_count {
             let command = cluster.build_command(1, mine_ore(1));
             let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(vec![command]));
-            self.request_ids.push(cluster.submit_request(gateway, request));
+            self.request_ids
+                .push(cluster.submit_request(gateway, request));
             cluster.run_step();
         }
     }
@@ -38,19 +41,28 @@ impl Miner {
     #[track_caller]
     fn assert_all_applied(self, cluster: &mut TestCluster) {
         for &id in &self.request_ids {
-            let response = expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Region);
-            let reply = expect_variant!(response, RegionResponse::Commands).remove(0).unwrap();
-            assert!(matches!(reply.outcome, CommandOutcome::Applied { .. }), "{reply:?}");
+            let response =
+                expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Region);
+            let reply = expect_variant!(response, RegionResponse::Commands)
+                .remove(0)
+                .unwrap();
+            assert!(
+                matches!(reply.outcome, CommandOutcome::Applied { .. }),
+                "{reply:?}"
+            );
         }
-        assert_eq!(cluster.read_player_balance(REGION_0), self.request_ids.len() as u64);
+        assert_eq!(
+            cluster.read_player_balance(REGION_0),
+            1 + self.request_ids.len() as u64
+        );
     }
 }
 
 impl TestCluster {
-    /// Like [`with_fleet`](Self::with_fleet), with [`PLAYER`] in region 0.
+    /// Like [`with_fleet`](Self::with_fleet), with [`PLAYER`] and one unit of ore in region 0.
     fn with_player(host_count: u32, region_count: u32) -> Self {
         let mut cluster = Self::with_fleet(host_count, region_count);
-        cluster.execute_operation(REGION_0, Operation::CreateAccount { account: PLAYER });
+        cluster.execute_operation(REGION_0, mine_ore(1));
         cluster
     }
 
@@ -59,14 +71,24 @@ impl TestCluster {
     }
 
     fn find_storage_leader(&mut self, region: RegionId) -> Option<u32> {
-        (self.list_reachable_nodes().into_iter())
-            .find(|&node| self.get_core(node).get_replication().is_leader(GroupId(region.0)))
+        (self.list_reachable_nodes().into_iter()).find(|&node| {
+            self.get_core(node)
+                .get_replication()
+                .is_leader(GroupId(region.0))
+        })
     }
 
     fn list_storage_terms(&mut self) -> BTreeMap<RegionId, u64> {
         let core = self.get_core(0);
-        let get_term = |region: RegionId| core.get_replication().get_route(GroupId(region.0)).unwrap().term;
-        (core.get_region_ids().into_iter()).map(|region| (region, get_term(region))).collect()
+        let get_term = |region: RegionId| {
+            core.get_replication()
+                .get_route(GroupId(region.0))
+                .unwrap()
+                .term
+        };
+        (core.get_region_ids().into_iter())
+            .map(|region| (region, get_term(region)))
+            .collect()
     }
 
     fn sum_metric(&mut self, get_value: fn(&CoreMetrics) -> u64) -> u64 {
@@ -77,7 +99,9 @@ impl TestCluster {
 
     fn count_host_events(&self, is_counted: impl Fn(RegionId, HostEventKind) -> bool) -> usize {
         let events = self.fleet.hosts.iter().flat_map(|host| &host.events);
-        events.filter(|event| is_counted(event.region, event.kind)).count()
+        events
+            .filter(|event| is_counted(event.region, event.kind))
+            .count()
     }
 
     fn count_acquisitions(&self) -> usize {
@@ -88,11 +112,18 @@ impl TestCluster {
     fn measure_takeover(&mut self, host: usize, regions: &[RegionId]) -> Duration {
         let start_time = self.time;
         for region in regions {
-            self.wait_for(|cluster| cluster.find_holder(*region).filter(|&holder| holder != host));
+            self.wait_for(|cluster| {
+                cluster
+                    .find_holder(*region)
+                    .filter(|&holder| holder != host)
+            });
         }
         let acquisition_time = self.time;
         self.wait_for(|cluster| {
-            (regions.iter().all(|region| cluster.commit_times[region] > acquisition_time)).then_some(())
+            (regions
+                .iter()
+                .all(|region| cluster.commit_times[region] > acquisition_time))
+            .then_some(())
         });
         self.time - start_time
     }
@@ -124,7 +155,10 @@ fn hosts_run_every_region_and_storage_nodes_none() {
 fn regions_of_a_killed_host_resume_within_100_ms_without_an_election() {
     for host in 0..3 {
         let mut cluster = TestCluster::with_player(3, 12);
-        let (terms, regions) = (cluster.list_storage_terms(), cluster.fleet.hosts[host].list_regions());
+        let (terms, regions) = (
+            cluster.list_storage_terms(),
+            cluster.fleet.hosts[host].list_regions(),
+        );
         assert!(!regions.is_empty());
         cluster.fleet.hosts[host].kill_process();
         let pause = cluster.measure_takeover(host, &regions);
@@ -138,7 +172,10 @@ fn regions_of_a_killed_host_resume_within_100_ms_without_an_election() {
 fn regions_of_a_silent_host_resume_within_300_ms_and_it_loses_them_when_it_returns() {
     let mut cluster = TestCluster::with_player(3, 12);
     let host = cluster.wait_for_holder(REGION_0);
-    let (terms, regions) = (cluster.list_storage_terms(), cluster.fleet.hosts[host].list_regions());
+    let (terms, regions) = (
+        cluster.list_storage_terms(),
+        cluster.fleet.hosts[host].list_regions(),
+    );
     let mut miner = Miner::default();
     miner.run_for(&mut cluster, 2, 20);
     cluster.fleet.hosts[host].is_paused = true;
@@ -148,7 +185,9 @@ fn regions_of_a_silent_host_resume_within_300_ms_and_it_loses_them_when_it_retur
     cluster.fleet.hosts[host].is_paused = false;
     miner.run_for(&mut cluster, 2, 500);
     let events = &cluster.fleet.hosts[host].events[event_count..];
-    let releases = events.iter().filter(|event| event.kind == HostEventKind::RegionReleased);
+    let releases = events
+        .iter()
+        .filter(|event| event.kind == HostEventKind::RegionReleased);
     assert_eq!(releases.count(), regions.len());
     miner.assert_all_applied(&mut cluster);
     cluster.assert_balanced(0);
@@ -161,11 +200,21 @@ fn ticks_of_an_isolated_host_never_commit_after_its_lease() {
     let host = cluster.wait_for_holder(REGION_0);
     cluster.fleet.hosts[host].blocked_nodes = [0, 1, 2].into();
     cluster.run_for(Duration::from_millis(600));
-    assert!(cluster.fleet.hosts[1 - host].list_regions().contains(&REGION_0));
+    assert!(
+        cluster.fleet.hosts[1 - host]
+            .list_regions()
+            .contains(&REGION_0)
+    );
     cluster.fleet.hosts[host].blocked_nodes.clear();
     cluster.run_for(Duration::from_millis(500));
     let discarded_count = cluster.count_host_events(|region, kind| {
-        matches!(kind, HostEventKind::CommitResolved { outcome: CommitOutcome::Discarded, .. }) && region == REGION_0
+        matches!(
+            kind,
+            HostEventKind::CommitResolved {
+                outcome: CommitOutcome::Discarded,
+                ..
+            }
+        ) && region == REGION_0
     });
     assert!(discarded_count >= 30, "discarded_count {discarded_count}");
     cluster.assert_balanced(0);
@@ -176,14 +225,21 @@ fn host_keeps_its_regions_when_its_connections_are_reset() {
     let mut cluster = TestCluster::with_player(2, 6);
     let mut miner = Miner::default();
     for node in [0, 1, 2, 0, 1, 2] {
-        cluster.fleet.hosts.iter_mut().for_each(|host| host.reset_connection(node));
+        cluster
+            .fleet
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.reset_connection(node));
         miner.run_for(&mut cluster, 2, 1007);
     }
     miner.assert_all_applied(&mut cluster);
     cluster.assert_balanced(0);
     cluster.assert_no_rewind();
     assert_eq!(cluster.count_acquisitions(), 6);
-    assert_eq!(cluster.sum_metric(|metrics| metrics.resumed_lease_count), 12);
+    assert_eq!(
+        cluster.sum_metric(|metrics| metrics.resumed_lease_count),
+        12
+    );
 }
 
 #[test]
@@ -191,13 +247,20 @@ fn commands_carries_and_audits_continue_without_any_host() {
     let mut cluster = TestCluster::with_player(3, 4);
     let mut miner = Miner::default();
     miner.run_for(&mut cluster, 2, 50);
-    cluster.fleet.hosts.iter_mut().for_each(|host| host.kill_process());
+    cluster
+        .fleet
+        .hosts
+        .iter_mut()
+        .for_each(|host| host.kill_process());
     miner.run_for(&mut cluster, 2, 200);
     miner.assert_all_applied(&mut cluster);
     cluster.carry_account(PLAYER, 0, 1);
     cluster.carry_account(PLAYER, 1, 3);
-    assert_eq!(cluster.read_player_balance(RegionId(3)), 250);
-    assert_eq!(cluster.run_audit(0, false).result.verdict, AuditVerdict::Balanced);
+    assert_eq!(cluster.read_player_balance(RegionId(3)), 251);
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Balanced
+    );
     let status = cluster.read_status(REGION_0);
     assert_eq!((status.host, status.is_paused), (None, false));
     cluster.run_for(Duration::from_secs(1));
@@ -217,13 +280,20 @@ fn fleet_is_replaced_without_a_rewind_a_failed_command_or_a_pause_of_50_ms() {
         let now = cluster.get_now();
         cluster.fleet.hosts[host].get_core().begin_shutdown(now);
         miner.run_for(&mut cluster, 2, 500);
-        assert!(cluster.fleet.hosts[host].core.is_none(), "host {host} has not drained");
+        assert!(
+            cluster.fleet.hosts[host].core.is_none(),
+            "host {host} has not drained"
+        );
     }
     miner.assert_all_applied(&mut cluster);
     cluster.assert_balanced(0);
     cluster.assert_no_rewind();
     for (region, trace) in &cluster.fleet.traces {
-        assert!(trace.max_tick_gap < Duration::from_millis(50), "region {region}: {:?}", trace.max_tick_gap);
+        assert!(
+            trace.max_tick_gap < Duration::from_millis(50),
+            "region {region}: {:?}",
+            trace.max_tick_gap
+        );
     }
     assert_eq!(cluster.sum_metric(|metrics| metrics.revoked_lease_count), 0);
 }
@@ -236,22 +306,36 @@ fn region_that_crashes_every_host_is_paused_alone() {
         let end_time = cluster.time + Duration::from_secs(60);
         while cluster.time < end_time {
             cluster.run_for(Duration::from_millis(100));
-            let running_count = cluster.fleet.hosts.iter().filter(|host| host.core.is_some()).count();
+            let running_count = cluster
+                .fleet
+                .hosts
+                .iter()
+                .filter(|host| host.core.is_some())
+                .count();
             if running_count < host_count as usize {
                 cluster.add_host(BOOTSTRAP_TOKEN, "build-1");
             }
             for region in (1..8).map(RegionId) {
-                assert!(!cluster.read_status(region).is_paused, "region {region} of host_count {host_count}");
+                assert!(
+                    !cluster.read_status(region).is_paused,
+                    "region {region} of host_count {host_count}"
+                );
             }
         }
         let crash_count = cluster.fleet.hosts.len() - host_count as usize;
-        assert!((4..=8).contains(&crash_count), "crash_count {crash_count} of host_count {host_count}");
+        // Four crashes cause the first pause, and one follows each of the pauses of 2, 2, 4, 8 and 16 s.
+        assert_eq!(crash_count, 9, "host_count {host_count}");
         let status = cluster.read_status(REGION_0);
-        assert!(status.is_paused && status.host_crash_count >= 3, "{status:?}");
+        assert!(
+            status.is_paused && status.host_crash_count >= 3,
+            "{status:?}"
+        );
         cluster.execute_operation(REGION_0, mine_ore(3));
-        assert_eq!(cluster.read_player_balance(REGION_0), 3);
+        assert_eq!(cluster.read_player_balance(REGION_0), 4);
         cluster.fleet.traces.get_mut(&REGION_0).unwrap().fault = None;
-        cluster.execute_region_request(REGION_0, RegionRequest::ResumeTicks).unwrap();
+        cluster
+            .execute_region_request(REGION_0, RegionRequest::ResumeTicks)
+            .unwrap();
         cluster.wait_for_ticks(1);
         cluster.assert_balanced(0);
     }
@@ -278,13 +362,23 @@ fn accounts_move_between_hosts_by_links_and_by_deliveries() {
     for (from, to) in [(0, 1), (1, 3), (3, 0), (0, 1)] {
         cluster.carry_account(PLAYER, from, to);
     }
-    assert_eq!(cluster.read_player_balance(REGION_1), 7);
-    let other_account = Operation::CreateAccount { account: AccountId(43) };
-    assert!(matches!(cluster.execute_operation(RegionId(2), other_account).outcome, CommandOutcome::Applied { .. }));
-    cluster.execute_control(0, build_quantity_request("gold")).unwrap();
+    assert_eq!(cluster.read_player_balance(REGION_1), 8);
+    let other_account = crate::accounts::pay_account(AccountId(43));
+    assert!(matches!(
+        cluster
+            .execute_operation(RegionId(2), other_account)
+            .outcome,
+        CommandOutcome::Applied { .. }
+    ));
+    cluster
+        .execute_control(0, build_quantity_request("gold"))
+        .unwrap();
     cluster.assert_balanced(0);
     assert_eq!(cluster.take_backup().len(), 4);
-    assert_eq!(cluster.count_host_events(|_, kind| matches!(kind, HostEventKind::AccountArrived { .. })), 4);
+    assert_eq!(
+        cluster.count_host_events(|_, kind| matches!(kind, HostEventKind::AccountArrived { .. })),
+        4
+    );
     assert_eq!(cluster.count_acquisitions(), 4);
 }
 
@@ -300,7 +394,7 @@ fn topology_changes_recall_the_lease_without_a_rewind() {
     cluster.apply_change(crate::topology::build_removal(DUNGEON, REGION_0));
     cluster.commit_times.remove(&DUNGEON);
     cluster.assert_balanced(0);
-    assert_eq!(cluster.read_player_balance(REGION_0), 5);
+    assert_eq!(cluster.read_player_balance(REGION_0), 6);
     assert_eq!(cluster.find_holder(DUNGEON), None);
     let gap = cluster.fleet.traces[&REGION_0].max_tick_gap;
     assert!(gap < Duration::from_millis(100), "gap {gap:?}");

@@ -66,7 +66,7 @@ fn add_dungeon(id: RegionId) -> TopologyChange {
     build_addition(vec![build_region(id)], &[[REGION_0, id]])
 }
 
-fn build_removal(region: RegionId, heir: RegionId) -> TopologyChange {
+pub fn build_removal(region: RegionId, heir: RegionId) -> TopologyChange {
     TopologyChange::RemoveRegion { region, heir }
 }
 
@@ -117,7 +117,7 @@ impl TestCluster {
 
     /// Asserts that `change` is complete within 1 s.
     #[track_caller]
-    fn apply_change(&mut self, change: TopologyChange) -> ChangeProgress {
+    pub fn apply_change(&mut self, change: TopologyChange) -> ChangeProgress {
         let (start_time, id) = (self.time, self.begin_change(change));
         let progress = self.wait_for_progress(id);
         assert!(

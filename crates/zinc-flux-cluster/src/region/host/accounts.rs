@@ -109,7 +109,9 @@ impl RegionHost {
         error: &BlobError,
     ) {
         let group = get_group_id(region);
-        if let Some(writer) = (self.mark_leader_dirty(region)).and_then(|leadership| leadership.writer.as_mut()) {
+        if let Some(writer) =
+            (self.mark_leader_dirty(region)).and_then(|leadership| leadership.writer.as_mut())
+        {
             for reply_to in writer.writes.state_gate.take_origins() {
                 context.redirect_origin(reply_to, group);
             }

@@ -48,8 +48,9 @@ impl EventHistory {
         }
         let arrivals = (applied.arrivals.iter())
             .map(|arrival| RecordEvent::AccountArrived(arrival.account, arrival.from_region));
-        let notices = (applied.notices.iter())
-            .map(|&(account, kind, sequence)| RecordEvent::AccountNotified(account, kind, sequence));
+        let notices = (applied.notices.iter()).map(|&(account, kind, sequence)| {
+            RecordEvent::AccountNotified(account, kind, sequence)
+        });
         (self.events).extend(arrivals.chain(notices).map(|event| (self.sequence, event)));
         !applied.arrivals.is_empty() || !applied.notices.is_empty()
     }

@@ -149,7 +149,11 @@ impl Follower {
             self.send_message(context, FollowMessage::SnapshotPart(part));
         }
         let sessions = &mut context.host_sessions;
-        Ok(Some(sessions.expect_message(now, self.session, self.progress_time)))
+        Ok(Some(sessions.expect_message(
+            now,
+            self.session,
+            self.progress_time,
+        )))
     }
 
     fn take_next_part(&mut self) -> Option<Bytes> {

@@ -69,7 +69,10 @@ impl ForwardedWrites {
         values: &mut ForwardedValues,
     ) -> WriteId {
         use RegionPeerRequest::{Deliver, ListAccounts, TakeCut, TraceAccount, UpdateRegistry};
-        let is_read = matches!(request, Peer(Deliver(_) | TakeCut(..) | TraceAccount(_) | ListAccounts(_)));
+        let is_read = matches!(
+            request,
+            Peer(Deliver(_) | TakeCut(..) | TraceAccount(_) | ListAccounts(_))
+        );
         let write = ForwardedWrite {
             reply_to,
             cost: request.estimate_cost(),

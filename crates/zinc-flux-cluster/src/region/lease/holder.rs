@@ -6,7 +6,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use zinc_flux_ledger::{ForwardedValues, HostId, Lease, RecordValidator, RegionState, ValidationError};
+use zinc_flux_ledger::{
+    ForwardedValues, HostId, Lease, RecordValidator, RegionState, ValidationError,
+};
+use zinc_flux_replication::LogId;
 
 use super::event_history::EventHistory;
 use super::forwarded_writes::ForwardedWrites;
@@ -42,7 +45,9 @@ const MAX_UNCOMMITTED_BYTES: usize = 512 << 20;
 #[derive(Debug)]
 pub(super) enum EndCause {
     /// The host has sent its last record.
-    Released { was_recalled: bool },
+    Released {
+        was_recalled: bool,
+    },
     /// The host has crashed, or has stopped answering.
     Lost,
     Hung,
@@ -90,12 +95,12 @@ pub(super) struct Holder {
     session: Option<SessionId>,
     /// Whether the host has been active in this leader's term.
     pub is_confirmed: bool,
-    /// Whether an earlier leader has granted the lease.
-    is_inherited: bool,
     /// The messages that have arrived since the last `advance`.
     inbox: Vec<HolderMessage>,
     validator: RecordValidator,
     values: ForwardedValues,
+    /// The latest view that `values` includes.
+    view_version: Option<LogId>,
     writes: ForwardedWrites,
     recall_deadline: Option<Duration>,
     next_tick_time: Duration,
@@ -120,10 +125,10 @@ impl Holder {
             phase: Phase::Detached(now + FAILOVER_TIMEOUT),
             session: None,
             is_confirmed: false,
-            is_inherited: true,
             inbox: Vec::new(),
             validator: RecordValidator::new(state, build_ledger_config(&context.config)),
             values: ForwardedValues::default(),
+            view_version: None,
             writes: ForwardedWrites::new(context.random.u64(..)),
             recall_deadline: None,
             next_tick_time: now,
@@ -135,9 +140,14 @@ impl Holder {
     }
 
     /// Starts a new lease on the `session` that has followed the log up to its event.
-    pub fn send_grant(&mut self, context: &mut Context, server: &mut RegionServer, session: SessionId) {
+    pub fn send_grant(
+        &mut self,
+        context: &mut Context,
+        server: &mut RegionServer,
+        session: SessionId,
+    ) {
         (self.session, self.phase) = (Some(session), Phase::Active);
-        (self.is_confirmed, self.is_inherited) = (true, false);
+        self.is_confirmed = true;
         let settings = self.build_settings(context, server);
         self.send_message(context, server, LeaderMessage::Grant(settings));
     }
@@ -217,7 +227,10 @@ impl Holder {
                 return Some(outcome);
             }
         }
-        let (now, session) = (context.now.monotonic, context.host_sessions.find_session(self.host));
+        let (now, session) = (
+            context.now.monotonic,
+            context.host_sessions.find_session(self.host),
+        );
         if matches!(self.phase, Phase::Active | Phase::Resuming(_)) && session != self.session {
             self.interrupt_session(context, server, Phase::Detached(now + RECONNECT_TIMEOUT));
         }
@@ -250,7 +263,13 @@ impl Holder {
     ) -> Result<(), HolderOutcome> {
         let end_lease = |cause| Err(HolderOutcome::Ended(cause));
         match (self.phase, message) {
-            (Phase::Resuming(_), HolderMessage::Resumed { term, event_sequence }) if term == server.term => {
+            (
+                Phase::Resuming(_),
+                HolderMessage::Resumed {
+                    term,
+                    event_sequence,
+                },
+            ) if term == server.term => {
                 if !events.is_complete_after(event_sequence) {
                     return end_lease(EndCause::Unresumable);
                 }
@@ -283,7 +302,9 @@ impl Holder {
             }
             (Phase::Active, HolderMessage::Status(status)) => self.status = *status,
             (Phase::Active, HolderMessage::RefreshInput) => server.exchange.restart_input(state),
-            (_, HolderMessage::TickFailed { is_hang: true, .. }) => return end_lease(EndCause::Hung),
+            (_, HolderMessage::TickFailed { is_hang: true, .. }) => {
+                return end_lease(EndCause::Hung);
+            }
             (_, HolderMessage::TickFailed { .. }) => return Err(HolderOutcome::TickPanicked),
             (Phase::Active, HolderMessage::Release) => {
                 let was_recalled = self.is_recalled();
@@ -313,16 +334,18 @@ impl Holder {
         state: &ReplicaState,
         append: Append,
     ) -> Result<(), EndCause> {
-        self.check_append(server, &append).map_err(EndCause::Refused)?;
-        self.values.set_max_format_version(context.get_format_version());
+        self.check_append(server, &append)
+            .map_err(EndCause::Refused)?;
+        self.permit_view_values(context);
         let timing = (append.tick.as_ref()).map(|tick| (tick.next_tick_delay, tick.cost));
         let report = append.tick.map(|tick| tick.report);
         let validated = (self.validator)
             .validate_record(&append.record, &append.tags, report, &self.values)
             .map_err(|error| match error {
-                // The previous leader may have forwarded the value.
-                ValidationError::UnknownValue(_) if self.is_inherited => EndCause::Unresumable,
-                ValidationError::Unreadable(_) => EndCause::Unresumable,
+                // The value may be from the previous leader, or from the later view of another node.
+                ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
+                    EndCause::Unresumable
+                }
                 error => EndCause::Refused(error.to_string()),
             })?;
         if let Some((output, (delay, cost))) = validated.tick_output.zip(timing) {
@@ -343,16 +366,36 @@ impl Holder {
         Ok(())
     }
 
+    /// Lets records use the format, the quantities and the regions of this node's view.
+    fn permit_view_values(&mut self, context: &Context) {
+        let view = context.routes.get_view();
+        self.values
+            .set_max_format_version(context.get_format_version());
+        if self.view_version.replace(view.version) != Some(view.version) {
+            self.values.add_quantities(&view.list_registry());
+            self.values.add_regions(&context.routes.regions);
+        }
+    }
+
     fn check_append(&self, server: &RegionServer, append: &Append) -> Result<(), String> {
-        let (uncommitted, sequence) = (server.commit_queue.get_uncommitted_records(), append.sequence);
+        let (uncommitted, sequence) = (
+            server.commit_queue.get_uncommitted_records(),
+            append.sequence,
+        );
         if sequence != self.sequence + 1 {
-            Err(format!("sequence {sequence} does not follow {}", self.sequence))
+            Err(format!(
+                "sequence {sequence} does not follow {}",
+                self.sequence
+            ))
         } else if crc32fast::hash(&append.record) != append.checksum {
             Err(format!("the checksum of record {sequence} is wrong"))
         } else if uncommitted.record_count >= MAX_UNCOMMITTED_RECORD_COUNT
             || uncommitted.byte_count >= MAX_UNCOMMITTED_BYTES
         {
-            Err(format!("record {sequence} follows {} uncommitted ones", uncommitted.record_count))
+            Err(format!(
+                "record {sequence} follows {} uncommitted ones",
+                uncommitted.record_count
+            ))
         } else {
             Ok(())
         }
@@ -369,13 +412,20 @@ impl Holder {
     }
 
     /// Passes `notice` on. A lost receipt is repeated when a writer next becomes active.
-    pub fn send_notice(&mut self, context: &mut Context, server: &RegionServer, mut notice: WriterNotice) {
+    pub fn send_notice(
+        &mut self,
+        context: &mut Context,
+        server: &RegionServer,
+        mut notice: WriterNotice,
+    ) {
         if !self.is_active() {
             return;
         }
         match &mut notice {
             WriterNotice::SettledEpoch(epoch) => self.values.add_settled_epoch(*epoch),
-            WriterNotice::Receipt { stream, receipt, .. } => {
+            WriterNotice::Receipt {
+                stream, receipt, ..
+            } => {
                 receipt.attach_tag(*stream);
                 self.values.add_marker(receipt.marker);
             }
@@ -404,8 +454,14 @@ impl Holder {
             event_sequence: events.get_sequence().max(self.reported.2),
             events: events.list_events_after(self.reported.2),
         };
-        let reported = (report.sequence, report.pointer_version, report.event_sequence);
-        if (reported.0, reported.1) != (self.reported.0, self.reported.1) || !report.events.is_empty() {
+        let reported = (
+            report.sequence,
+            report.pointer_version,
+            report.event_sequence,
+        );
+        if (reported.0, reported.1) != (self.reported.0, self.reported.1)
+            || !report.events.is_empty()
+        {
             self.reported = reported;
             self.send_message(context, server, LeaderMessage::Committed(report));
         }
@@ -431,13 +487,17 @@ impl Holder {
             self.urgent_input_time,
             self.writes.get_oldest_send_time(),
             // The answer to `Resume` or `Recall` is due at once.
-            self.get_deadline().map(|deadline| deadline.saturating_sub(ANSWER_TIMEOUT).min(now)),
+            self.get_deadline()
+                .map(|deadline| deadline.saturating_sub(ANSWER_TIMEOUT).min(now)),
         ];
         let is_attached = matches!(self.phase, Phase::Active | Phase::Resuming(_));
         let silence_time = (self.session.filter(|_| is_attached))
             .zip(due_times.into_iter().flatten().min())
             .map(|(session, time)| context.host_sessions.expect_message(now, session, time));
-        [input_time, write_time, silence_time, self.get_deadline()].into_iter().flatten().min()
+        [input_time, write_time, silence_time, self.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn correct_time_range(&mut self, context: &mut Context, server: &mut RegionServer) {
@@ -447,13 +507,19 @@ impl Holder {
         let is_wrong = |sent_ms: &u64, time_ms: &u64| {
             sent_ms.saturating_add(age_ms).abs_diff(*time_ms) > MAX_TIME_ERROR_MS
         };
-        if is_wrong(sent_range_ms.start(), range_ms.start()) || is_wrong(sent_range_ms.end(), range_ms.end()) {
+        if is_wrong(sent_range_ms.start(), range_ms.start())
+            || is_wrong(sent_range_ms.end(), range_ms.end())
+        {
             self.time_range = (range_ms.clone(), now);
             self.send_message(context, server, LeaderMessage::TimeRange(range_ms));
         }
     }
 
-    fn forward_link_input(&mut self, context: &mut Context, server: &mut RegionServer) -> Option<Duration> {
+    fn forward_link_input(
+        &mut self,
+        context: &mut Context,
+        server: &mut RegionServer,
+    ) -> Option<Duration> {
         let (now, exchange) = (context.now.monotonic, &mut server.exchange);
         let is_urgent = exchange.has_undrained_urgent_input();
         let send_time = self.next_tick_time.saturating_sub(INPUT_LEAD);
@@ -474,15 +540,27 @@ impl Holder {
         queue: &mut WriteQueue,
     ) -> Option<Duration> {
         // The host's own queue admits this much of any caller.
-        let (now, max_cost) = (context.now.monotonic, context.config.admission.min_credit / 2);
+        let (now, max_cost) = (
+            context.now.monotonic,
+            context.config.admission.min_credit / 2,
+        );
         while !queue.is_empty() {
             if let Some(time) = self.writes.find_window_opening(now, max_cost) {
                 return Some(time);
             }
-            let (reply_to, mut request) = queue.pop(&mut LocalContext::new(context, server, state), true)?;
+            let (reply_to, mut request) =
+                queue.pop(&mut LocalContext::new(context, server, state), true)?;
             let id = (self.writes).add_write(now, reply_to, &mut request, &mut self.values);
             let is_resent = context.inbound_requests.is_resent(reply_to);
-            self.send_message(context, server, LeaderMessage::Write { id, request, is_resent });
+            self.send_message(
+                context,
+                server,
+                LeaderMessage::Write {
+                    id,
+                    request,
+                    is_resent,
+                },
+            );
         }
         None
     }

@@ -28,7 +28,8 @@ use super::writer_context::{OutgoingRecord, Urgency};
 use crate::context::Context;
 use crate::host_sessions::SessionId;
 use crate::message::host::{
-    HolderMessage, LeaderMessage, OfferRank, RegionOffer, StorageMessage, WriterNotice, WriterStatus,
+    HolderMessage, LeaderMessage, OfferRank, RegionOffer, StorageMessage, WriterNotice,
+    WriterStatus,
 };
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
 use crate::request::ReplyTo;
@@ -89,7 +90,10 @@ pub(super) struct LeaseManager {
 
 fn needs_local_writer(request: &AnyRegionRequest) -> bool {
     use RegionPeerRequest::{ConfirmRecovery, ExecuteStep};
-    matches!(request, AnyRegionRequest::Peer(ExecuteStep(_) | ConfirmRecovery(_)))
+    matches!(
+        request,
+        AnyRegionRequest::Peer(ExecuteStep(_) | ConfirmRecovery(_))
+    )
 }
 
 impl LeaseManager {
@@ -104,7 +108,7 @@ impl LeaseManager {
             successor_deadline: Duration::ZERO,
             follower: None,
             is_large: false,
-    size_check_time: Duration::ZERO,
+            size_check_time: Duration::ZERO,
             standby_time: Some(Duration::ZERO),
             failed_host: None,
             grant_time: Duration::ZERO,
@@ -121,7 +125,12 @@ impl LeaseManager {
     }
 
     pub fn get_holder(&self) -> Option<HostId> {
-        Some(self.holder.as_ref().filter(|holder| !holder.has_ended())?.host)
+        Some(
+            self.holder
+                .as_ref()
+                .filter(|holder| !holder.has_ended())?
+                .host,
+        )
     }
 
     /// Postpones the next grant if `request` needs the local writer.
@@ -148,10 +157,17 @@ impl LeaseManager {
     /// Removes the queued writes, for a new local writer.
     pub fn take_writes(&mut self, context: &mut LocalContext) -> Vec<(ReplyTo, AnyRegionRequest)> {
         let writes = std::iter::from_fn(|| self.queue.pop(context, true));
-        writes.chain(std::mem::take(&mut self.local_writes)).collect()
+        writes
+            .chain(std::mem::take(&mut self.local_writes))
+            .collect()
     }
 
-    pub fn send_notice(&mut self, context: &mut Context, server: &RegionServer, notice: WriterNotice) {
+    pub fn send_notice(
+        &mut self,
+        context: &mut Context,
+        server: &RegionServer,
+        notice: WriterNotice,
+    ) {
         if let Some(holder) = &mut self.holder {
             holder.send_notice(context, server, notice);
         }
@@ -163,7 +179,12 @@ impl LeaseManager {
     }
 
     /// See [`Follower::handle_progress`].
-    pub fn handle_follower_progress(&mut self, now: Duration, follow_id: u64, byte_count: Option<u64>) {
+    pub fn handle_follower_progress(
+        &mut self,
+        now: Duration,
+        follow_id: u64,
+        byte_count: Option<u64>,
+    ) {
         if let Some(follower) = &mut self.follower {
             follower.handle_progress(now, follow_id, byte_count);
         }
@@ -233,16 +254,26 @@ impl LeaseManager {
         now >= time
     }
 
-    fn handle_holder(&mut self, context: &mut Context, server: &mut RegionServer, parts: &mut ReplicaParts) {
+    fn handle_holder(
+        &mut self,
+        context: &mut Context,
+        server: &mut RegionServer,
+        parts: &mut ReplicaParts,
+    ) {
         let Some(holder) = self.holder.as_mut().filter(|holder| !holder.has_ended()) else {
             return;
         };
         let (now, region, failures) = (context.now.monotonic, server.region, &mut *parts.failures);
-        while let Some(outcome) = holder.poll_outcome(context, server, (parts.state, parts.events)) {
+        while let Some(outcome) = holder.poll_outcome(context, server, (parts.state, parts.events))
+        {
             let HolderOutcome::Ended(cause) = outcome else {
                 if self.pause_deadline.is_none() {
-                    self.pause_deadline =
-                        failures.record_failure(context, region, holder.tick + 1, TickFailure::Panic);
+                    self.pause_deadline = failures.record_failure(
+                        context,
+                        region,
+                        holder.tick + 1,
+                        TickFailure::Panic,
+                    );
                 }
                 continue;
             };
@@ -254,7 +285,10 @@ impl LeaseManager {
                 true => now + SUCCESSOR_TIMEOUT,
                 false => Duration::ZERO,
             };
-            if !matches!(cause, EndCause::Released { was_recalled: true } | EndCause::Unresumable) {
+            if !matches!(
+                cause,
+                EndCause::Released { was_recalled: true } | EndCause::Unresumable
+            ) {
                 self.failed_host = Some((holder.host, now + RETRY_DELAY));
             }
             return;
@@ -283,11 +317,20 @@ impl LeaseManager {
             offer.map_or(OfferRank::NotReady, |offer| offer.rank)
         });
         let candidate = (self.select_candidate(context, server, holder_rank)).filter(|_| may_tick);
-        let is_successor = candidate.is_some_and(|(_, rank)| holder_rank.is_none_or(|held| rank < held));
+        let is_successor =
+            candidate.is_some_and(|(_, rank)| holder_rank.is_none_or(|held| rank < held));
         let candidate = candidate.filter(|_| is_successor || self.is_large(now, parts.state));
-        self.advance_follower(context, server, parts, candidate.map(|entry| entry.0), is_successor);
+        self.advance_follower(
+            context,
+            server,
+            parts,
+            candidate.map(|entry| entry.0),
+            is_successor,
+        );
         let successor = (self.follower.as_ref())
-            .filter(|follower| is_successor && follower.is_prepared() && self.local_writes.is_empty())
+            .filter(|follower| {
+                is_successor && follower.is_prepared() && self.local_writes.is_empty()
+            })
             .map(|follower| follower.host);
         match &mut self.holder {
             Some(holder) if !holder.has_ended() => {
@@ -299,13 +342,23 @@ impl LeaseManager {
             Some(holder) => {
                 let successor = successor.filter(|_| holder.is_confirmed);
                 let has_candidate = self.follower.is_some() && self.local_writes.is_empty();
-                if successor.is_some() || !has_candidate || self.is_due(now, self.successor_deadline) {
+                if successor.is_some()
+                    || !has_candidate
+                    || self.is_due(now, self.successor_deadline)
+                {
                     self.propose_holder(context, server, parts.state, successor);
                 }
             }
             None => {
-                if successor.is_some() && self.is_due(now, self.grant_time) && let Some(mut local_writer) = writer.take() {
-                    local_writer.append_checkpoint(&mut LocalContext::new(context, server, parts.state));
+                if successor.is_some()
+                    && self.is_due(now, self.grant_time)
+                    && let Some(mut local_writer) = writer.take()
+                {
+                    local_writer.append_checkpoint(&mut LocalContext::new(
+                        context,
+                        server,
+                        parts.state,
+                    ));
                     for reply_to in local_writer.into_origins(context.get_writer_resources()) {
                         context.redirect_origin(reply_to, get_group_id(server.region));
                     }
@@ -326,11 +379,14 @@ impl LeaseManager {
         let failed_host = (self.failed_host)
             .and_then(|(host, retry_time)| (!self.is_due(now, retry_time)).then_some(host));
         let (holder, follower) = (self.get_holder(), self.follower.as_ref());
-        let offers = sessions.iter_offers(server.region).filter_map(|(session, offer)| {
-            let host = sessions.get_session(session)?.descriptor.id;
-            let is_eligible = offer.rank != OfferRank::NotReady && ![holder, failed_host].contains(&Some(host));
-            is_eligible.then_some(((session, host), offer.rank))
-        });
+        let offers = sessions
+            .iter_offers(server.region)
+            .filter_map(|(session, offer)| {
+                let host = sessions.get_session(session)?.descriptor.id;
+                let is_eligible = offer.rank != OfferRank::NotReady
+                    && ![holder, failed_host].contains(&Some(host));
+                is_eligible.then_some(((session, host), offer.rank))
+            });
         // Without a holder, a host that is already being prepared ends the pause soonest.
         let best = offers.min_by_key(|&((session, _), rank)| {
             let is_other = follower.is_none_or(|follower| follower.session != session);
@@ -364,7 +420,8 @@ impl LeaseManager {
     ) {
         let is_suspect = is_successor && parts.failures.is_suspect();
         if let Some(follower) = self.follower.take_if(|follower| {
-            candidate != Some((follower.session, follower.host)) || follower.is_suspect != is_suspect
+            candidate != Some((follower.session, follower.host))
+                || follower.is_suspect != is_suspect
         }) {
             follower.stop_following(context);
         }
@@ -373,7 +430,14 @@ impl LeaseManager {
         };
         let follower = self.follower.get_or_insert_with(|| {
             let committed = (&**parts.state, parts.backlog);
-            Follower::new(context, parts.snapshot_jobs, committed, candidate, server.term, is_suspect)
+            Follower::new(
+                context,
+                parts.snapshot_jobs,
+                committed,
+                candidate,
+                server.term,
+                is_suspect,
+            )
         });
         match follower.advance(context, is_successor) {
             Ok(timeout) => self.schedule_advance(timeout),
@@ -406,7 +470,12 @@ impl LeaseManager {
     }
 
     /// Tells the previous holder and the next one that the lease event has committed.
-    fn finish_change(&mut self, context: &mut Context, server: &mut RegionServer, parts: &mut ReplicaParts) {
+    fn finish_change(
+        &mut self,
+        context: &mut Context,
+        server: &mut RegionServer,
+        parts: &mut ReplicaParts,
+    ) {
         if self.has_failed_proposal {
             return;
         }
@@ -423,11 +492,16 @@ impl LeaseManager {
         let Some(lease) = parts.state.get_lease() else {
             return;
         };
-        let mut follower = self.follower.take().expect("the follower of a proposed lease is kept");
+        let mut follower = self
+            .follower
+            .take()
+            .expect("the follower of a proposed lease is kept");
         follower.send_records(context);
         let mut holder = Holder::new(context, parts.state, lease);
         holder.send_grant(context, server, follower.session);
-        parts.failures.record_attempt(context, parts.state, holder.tick + 1);
+        parts
+            .failures
+            .record_attempt(context, parts.state, holder.tick + 1);
         context.metrics.granted_lease_count += 1;
         tracing::debug!(region = server.region.0, host = %lease.holder, epoch = lease.epoch, "granted a lease");
         self.holder = Some(holder.into());
@@ -437,8 +511,9 @@ impl LeaseManager {
     fn revoke_ended_leases(&mut self, context: &mut Context, state: &RegionState) {
         let current_epoch = state.get_lease().map(|lease| lease.epoch);
         let find_ended_lease = |(session, offer): (SessionId, RegionOffer)| {
-            let epoch = (offer.held_epoch)
-                .filter(|&epoch| Some(epoch) != current_epoch && epoch <= state.get_applied_index())?;
+            let epoch = (offer.held_epoch).filter(|&epoch| {
+                Some(epoch) != current_epoch && epoch <= state.get_applied_index()
+            })?;
             Some((session, epoch))
         };
         let offers = context.host_sessions.iter_offers(state.get_id());
@@ -447,23 +522,38 @@ impl LeaseManager {
         }
     }
 
-    fn send_revocation(&self, context: &mut Context, state: &RegionState, session: SessionId, epoch: u64) {
-        let last_sequence = (self.ended_lease.filter(|lease| lease.0 == epoch)).map(|lease| lease.1);
+    fn send_revocation(
+        &self,
+        context: &mut Context,
+        state: &RegionState,
+        session: SessionId,
+        epoch: u64,
+    ) {
+        let last_sequence =
+            (self.ended_lease.filter(|lease| lease.0 == epoch)).map(|lease| lease.1);
         let message = StorageMessage::Lease {
             region: state.get_id(),
             epoch,
             message: LeaderMessage::Revoked { last_sequence },
         };
         context.host_sessions.send_message(session, &message);
-        context.host_sessions.clear_held_epoch(session, state.get_id(), epoch);
+        context
+            .host_sessions
+            .clear_held_epoch(session, state.get_id(), epoch);
     }
 
     /// Adds what this knows to the `status` of the local writer, if there is one.
     pub fn build_status(&self, status: Option<WriterStatus>) -> WriterStatus {
-        let status = status.or_else(|| Some(self.holder.as_ref()?.status.clone())).unwrap_or_default();
+        let status = status
+            .or_else(|| Some(self.holder.as_ref()?.status.clone()))
+            .unwrap_or_default();
         WriterStatus {
             is_paused: self.pause_deadline.is_some() || status.is_paused,
-            command_overload: self.queue.overload_meter.get_overload().or(status.command_overload),
+            command_overload: self
+                .queue
+                .overload_meter
+                .get_overload()
+                .or(status.command_overload),
             ..status
         }
     }
@@ -477,14 +567,21 @@ impl LeaseManager {
         if let Some(follower) = self.follower {
             follower.stop_following(context);
         }
-        let origins = self.queue.take_origins(context.get_writer_resources()).into_iter();
+        let origins = self
+            .queue
+            .take_origins(context.get_writer_resources())
+            .into_iter();
         for reply_to in origins.chain(self.local_writes.into_iter().map(|write| write.0)) {
             context.redirect_origin(reply_to, get_group_id(server.region));
         }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = [self.next_timeout, self.pause_deadline, self.queue.overload_meter.get_next_timeout()];
+        let timeouts = [
+            self.next_timeout,
+            self.pause_deadline,
+            self.queue.overload_meter.get_next_timeout(),
+        ];
         timeouts.into_iter().flatten().min()
     }
 }

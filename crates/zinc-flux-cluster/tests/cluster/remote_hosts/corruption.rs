@@ -34,7 +34,10 @@ fn edit_messages(packet: &mut Vec<u8>, mut edit_message: impl FnMut(&mut Vec<u8>
 }
 
 /// Makes `edit_append` change the next `Append` of region 0, and returns the host that sends it.
-fn edit_next_append(cluster: &mut TestCluster, edit_append: impl FnOnce(&mut AppendPrefix) + 'static) -> usize {
+fn edit_next_append(
+    cluster: &mut TestCluster,
+    edit_append: impl FnOnce(&mut AppendPrefix) + 'static,
+) -> usize {
     let (host, is_done) = (cluster.wait_for_holder(REGION_0), Rc::new(Cell::new(false)));
     let (mut edit_append, filter_is_done) = (Some(edit_append), is_done.clone());
     cluster.fleet.hosts[host].packet_filter = Some(Box::new(move |packet| {
@@ -67,8 +70,15 @@ fn invalid_append_is_refused_and_another_host_takes_over() {
         let terms = cluster.list_storage_terms();
         let host = edit_next_append(&mut cluster, edit_append);
         let pause = cluster.measure_takeover(host, &[REGION_0]);
-        assert!(pause < Duration::from_millis(100), "edit {index}: pause {pause:?}");
-        assert_eq!(cluster.sum_metric(|metrics| metrics.refused_record_count), 1, "edit {index}");
+        assert!(
+            pause < Duration::from_millis(100),
+            "edit {index}: pause {pause:?}"
+        );
+        assert_eq!(
+            cluster.sum_metric(|metrics| metrics.refused_record_count),
+            1,
+            "edit {index}"
+        );
         assert!(index != 3 || cluster.sum_metric(|metrics| metrics.stale_record_count) >= 1);
         cluster.assert_balanced(0);
         assert_eq!(cluster.list_storage_terms(), terms);
@@ -109,7 +119,11 @@ fn damaged_messages_stop_no_node_and_unbalance_no_audit() {
         }
         super::Miner::default().run_for(&mut cluster, 2, 8000);
         assert!(cluster.sum_metric(|metrics| metrics.revoked_lease_count) > 0);
-        cluster.fleet.hosts.iter_mut().for_each(|host| host.kill_process());
+        cluster
+            .fleet
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.kill_process());
         cluster.add_host(BOOTSTRAP_TOKEN, "build-1");
         cluster.wait_for_ticks(600);
         cluster.assert_balanced(0);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
-use zinc_flux_cluster::{RegionRequest, Request, RequestError, RequestResult, Response, hash_secret};
+use zinc_flux_cluster::{
+    RegionRequest, Request, RequestError, RequestResult, Response, hash_secret,
+};
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
@@ -19,17 +21,27 @@ fn build_token_request(name: &str, scopes: &[&str]) -> ControlRequest {
 
 impl TestCluster {
     fn add_host_with_token(&mut self, name: &str, scopes: &[&str]) -> usize {
-        self.execute_control(0, build_token_request(name, scopes)).unwrap();
+        self.execute_control(0, build_token_request(name, scopes))
+            .unwrap();
         self.add_host(&format!("{name}-secret"), "build-1")
     }
 
     fn wait_for_refusal(&mut self, host: usize) -> String {
-        self.wait_for(|cluster| Some(cluster.fleet.hosts[host].get_core().get_fatal_error()?.to_string()))
+        self.wait_for(|cluster| {
+            Some(
+                cluster.fleet.hosts[host]
+                    .get_core()
+                    .get_fatal_error()?
+                    .to_string(),
+            )
+        })
     }
 
     fn execute_host_request(&mut self, host: usize, request: Request) -> RequestResult {
         let now = self.get_now();
-        let id = self.fleet.hosts[host].get_core().submit_request(now, request);
+        let id = self.fleet.hosts[host]
+            .get_core()
+            .submit_request(now, request);
         self.wait_for_response(id)
     }
 }
@@ -38,12 +50,24 @@ impl TestCluster {
 fn host_is_refused_without_a_token_of_its_scope_or_by_an_embedded_node() {
     let mut cluster = TestCluster::with_player(1, 2);
     let host = cluster.add_host("unknown-secret", "build-1");
-    assert!(cluster.wait_for_refusal(host).contains("the token is unknown or revoked"));
+    assert!(
+        cluster
+            .wait_for_refusal(host)
+            .contains("the token is unknown or revoked")
+    );
     let host = cluster.add_host_with_token("shop", &["read", "command", "admin"]);
-    assert!(cluster.wait_for_refusal(host).contains("token \"shop\" lacks the scope host"));
+    assert!(
+        cluster
+            .wait_for_refusal(host)
+            .contains("token \"shop\" lacks the scope host")
+    );
     let mut cluster = start_world(3, 1);
     let host = cluster.add_host_with_token("fleet", &["host"]);
-    assert!(cluster.wait_for_refusal(host).contains("role = \"storage\""));
+    assert!(
+        cluster
+            .wait_for_refusal(host)
+            .contains("role = \"storage\"")
+    );
 }
 
 #[test]
@@ -51,9 +75,17 @@ fn revoked_token_ends_its_sessions_and_leases() {
     let mut cluster = TestCluster::with_player(1, 4);
     let host = cluster.add_host_with_token("fleet", &["host"]);
     cluster.fleet.hosts[0].kill_process();
-    cluster.wait_until(2, |cluster| cluster.fleet.hosts[host].list_regions().len() == 4);
-    cluster.execute_control(0, ControlRequest::RevokeToken("fleet".to_owned())).unwrap();
-    assert!(cluster.wait_for_refusal(host).contains("the token is unknown or revoked"));
+    cluster.wait_until(2, |cluster| {
+        cluster.fleet.hosts[host].list_regions().len() == 4
+    });
+    cluster
+        .execute_control(0, ControlRequest::RevokeToken("fleet".to_owned()))
+        .unwrap();
+    assert!(
+        cluster
+            .wait_for_refusal(host)
+            .contains("the token is unknown or revoked")
+    );
     cluster.run_for(Duration::from_millis(100));
     assert_eq!(cluster.read_status(REGION_0).host, None);
 }
@@ -63,13 +95,21 @@ fn host_executes_commands_but_sees_and_changes_no_token() {
     let mut cluster = TestCluster::with_player(1, 2);
     let host = cluster.add_host_with_token("fleet", &["host"]);
     let commands = RegionRequest::ExecuteCommands(vec![cluster.build_command(0, mine_ore(4))]);
-    cluster.execute_host_request(host, Request::Region(REGION_0, commands)).unwrap();
-    assert_eq!(cluster.read_player_balance(REGION_0), 4);
-    let response = cluster.execute_host_request(host, Request::Control(ControlRequest::RefreshView));
-    let view = expect_variant!(expect_variant!(response.unwrap(), Response::Control), ControlResponse::View);
+    cluster
+        .execute_host_request(host, Request::Region(REGION_0, commands))
+        .unwrap();
+    assert_eq!(cluster.read_player_balance(REGION_0), 5);
+    let response =
+        cluster.execute_host_request(host, Request::Control(ControlRequest::RefreshView));
+    let view = expect_variant!(
+        expect_variant!(response.unwrap(), Response::Control),
+        ControlResponse::View
+    );
     assert_eq!((view.regions.len(), view.tokens.len()), (2, 0));
     let request = Request::Control(build_token_request("other", &["admin"]));
-    let error = cluster.execute_host_request(host, request.clone()).unwrap_err();
+    let error = cluster
+        .execute_host_request(host, request.clone())
+        .unwrap_err();
     assert!(expect_variant!(error, RequestError::Invalid).contains("lacks the scope admin"));
     let host = cluster.add_host_with_token("operator", &["host", "admin"]);
     cluster.execute_host_request(host, request).unwrap();

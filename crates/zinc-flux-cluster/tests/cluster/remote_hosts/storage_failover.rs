@@ -39,7 +39,10 @@ fn check_every_step(
     begin_transition: fn(&mut TestCluster),
     check_result: fn(&mut TestCluster),
 ) {
-    for (failover, step) in Failover::ALL.into_iter().flat_map(|failover| (0..step_count).map(move |step| (failover, step))) {
+    for (failover, step) in Failover::ALL
+        .into_iter()
+        .flat_map(|failover| (0..step_count).map(move |step| (failover, step)))
+    {
         println!("{failover:?} after {step} steps");
         let mut cluster = TestCluster::with_player(2, 2);
         prepare_cluster(&mut cluster);
@@ -55,24 +58,41 @@ fn check_every_step(
         miner.assert_all_applied(&mut cluster);
         cluster.assert_balanced(gateway);
         let hosts = cluster.fleet.hosts.iter().filter(|host| !host.is_paused);
-        assert_eq!(hosts.filter(|host| host.list_regions().contains(&REGION_0)).count(), 1);
-        assert_eq!(cluster.sum_metric(|metrics| metrics.refused_record_count), 0);
+        assert_eq!(
+            hosts
+                .filter(|host| host.list_regions().contains(&REGION_0))
+                .count(),
+            1
+        );
+        assert_eq!(
+            cluster.sum_metric(|metrics| metrics.refused_record_count),
+            0
+        );
         check_result(&mut cluster);
     }
 }
 
 #[test]
 fn hosts_keep_their_regions() {
-    check_every_step(17, |_| {}, |_| {}, |cluster| {
-        cluster.assert_no_rewind();
-        assert_eq!(cluster.count_acquisitions(), 2);
-    });
+    check_every_step(
+        17,
+        |_| {},
+        |_| {},
+        |cluster| {
+            cluster.assert_no_rewind();
+            assert_eq!(cluster.count_acquisitions(), 2);
+        },
+    );
 }
 
 #[test]
 fn grant_completes() {
     let kill_hosts = |cluster: &mut TestCluster| {
-        cluster.fleet.hosts.iter_mut().for_each(|host| host.kill_process());
+        cluster
+            .fleet
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.kill_process());
         cluster.run_for(Duration::from_millis(500));
     };
     let add_host = |cluster: &mut TestCluster| {
@@ -88,10 +108,23 @@ fn planned_move_rewinds_nothing() {
         let (host, now) = (cluster.wait_for_holder(REGION_0), cluster.get_now());
         cluster.fleet.hosts[host].get_core().begin_shutdown(now);
     };
-    check_every_step(24, |_| {}, drain_holder, |cluster| {
-        cluster.assert_no_rewind();
-        assert_eq!(cluster.fleet.hosts.iter().filter(|host| host.core.is_some()).count(), 1);
-    });
+    check_every_step(
+        24,
+        |_| {},
+        drain_holder,
+        |cluster| {
+            cluster.assert_no_rewind();
+            assert_eq!(
+                cluster
+                    .fleet
+                    .hosts
+                    .iter()
+                    .filter(|host| host.core.is_some())
+                    .count(),
+                1
+            );
+        },
+    );
 }
 
 #[test]
@@ -110,40 +143,74 @@ fn revocation_after_silence_completes_and_fences_the_host() {
         cluster.fleet.hosts[host].is_paused = true;
         cluster.run_for(Duration::from_millis(205));
     };
-    check_every_step(36, |_| {}, pause_holder, |cluster| {
-        cluster.fleet.hosts.iter_mut().for_each(|host| host.is_paused = false);
-        cluster.run_for(Duration::from_millis(500));
-        let hosts = cluster.fleet.hosts.iter();
-        assert_eq!(hosts.filter(|host| host.list_regions().contains(&REGION_0)).count(), 1);
-        let gateway = cluster.get_gateway();
-        cluster.assert_balanced(gateway);
-    });
+    check_every_step(
+        36,
+        |_| {},
+        pause_holder,
+        |cluster| {
+            cluster
+                .fleet
+                .hosts
+                .iter_mut()
+                .for_each(|host| host.is_paused = false);
+            cluster.run_for(Duration::from_millis(500));
+            let hosts = cluster.fleet.hosts.iter();
+            assert_eq!(
+                hosts
+                    .filter(|host| host.list_regions().contains(&REGION_0))
+                    .count(),
+                1
+            );
+            let gateway = cluster.get_gateway();
+            cluster.assert_balanced(gateway);
+        },
+    );
 }
 
 #[test]
 fn recall_for_a_topology_step_rewinds_nothing() {
     let add_border = |cluster: &mut TestCluster| {
-        cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[[REGION_0, DUNGEON]]));
+        cluster.begin_change(build_addition(
+            vec![build_region(DUNGEON)],
+            &[[REGION_0, DUNGEON]],
+        ));
         cluster.wait_for(|cluster| cluster.find_holder(REGION_0).is_none().then_some(()));
     };
-    check_every_step(36, |_| {}, add_border, |cluster| {
-        cluster.wait_for_holder(DUNGEON);
-        cluster.assert_no_rewind();
-    });
+    check_every_step(
+        36,
+        |_| {},
+        add_border,
+        |cluster| {
+            cluster.wait_for_holder(DUNGEON);
+            cluster.assert_no_rewind();
+        },
+    );
 }
 
 #[test]
 fn host_is_told_of_each_arrival_once() {
-    for (failover, step) in Failover::ALL.into_iter().flat_map(|failover| (0..30).map(move |step| (failover, step))) {
+    for (failover, step) in Failover::ALL
+        .into_iter()
+        .flat_map(|failover| (0..30).map(move |step| (failover, step)))
+    {
         let mut cluster = TestCluster::with_player(2, 2);
         let leader = cluster.find_storage_leader(REGION_1).unwrap();
         let commands = vec![cluster.build_command(0, carry_player(REGION_1))];
-        cluster.submit_request((leader + 1) % 3, Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands)));
+        cluster.submit_request(
+            (leader + 1) % 3,
+            Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands)),
+        );
         cluster.run_for(Duration::from_millis(step));
         failover.remove_leader(&mut cluster, leader, REGION_1);
         cluster.run_for(Duration::from_secs(2));
-        let arrival = HostEventKind::AccountArrived { account: PLAYER, from_region: REGION_0 };
-        let counts = (cluster.count_host_events(|_, kind| kind == arrival), cluster.count_acquisitions());
+        let arrival = HostEventKind::AccountArrived {
+            account: PLAYER,
+            from_region: REGION_0,
+        };
+        let counts = (
+            cluster.count_host_events(|_, kind| kind == arrival),
+            cluster.count_acquisitions(),
+        );
         assert_eq!(counts, (1, 2), "{failover:?} after {step} steps");
     }
 }
