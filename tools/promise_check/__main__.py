@@ -74,6 +74,13 @@ def create_parser() -> argparse.ArgumentParser:
     )
     run.add_argument("--nodes", type=int, default=5, help="passed to up; default: %(default)s")
     run.add_argument(
+        "--hosts",
+        type=int,
+        default=0,
+        help="run the physics on this many remote hosts, and add their kills, pauses and drains "
+        "to the faults",
+    )
+    run.add_argument(
         "--clock-rate", type=float, default=1, help="passed to up; default: %(default)s"
     )
     run.add_argument(
@@ -103,6 +110,10 @@ def record_history(arguments: argparse.Namespace) -> None:
         raise ValueError("--rolling-upgrade requires --upgrade-from and --nodes of at least 3")
     if arguments.salvage and (arguments.cluster or arguments.machines):
         raise ValueError("--salvage excludes --cluster and --machines")
+    if arguments.hosts and (
+        arguments.cluster or arguments.upgrade_from or arguments.machines or arguments.salvage
+    ):
+        raise ValueError("--hosts excludes --cluster, --upgrade-from, --machines and --salvage")
     if arguments.machines:
         if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
             raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")
@@ -117,7 +128,7 @@ def record_history(arguments: argparse.Namespace) -> None:
                 initial_binary, arguments.world, arguments.nodes, directory / "cluster", history
             )
             cluster.clock_rate, cluster.has_zones = arguments.clock_rate, arguments.zones
-            cluster.has_salvages = arguments.salvage
+            cluster.has_salvages, cluster.host_count = arguments.salvage, arguments.hosts
             cluster.has_rolling_upgrade = arguments.rolling_upgrade
             cluster.start_nodes()
             if arguments.zones:

@@ -10,12 +10,12 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from .local_cluster import LocalCluster, LocalNode
+from .local_cluster import LocalCluster, LocalNode, LocalProcess
 from .machines import MachineCluster
 from .salvage import salvage_world
 from .session import Session, wait_until
@@ -28,6 +28,7 @@ PROCESS_FAULTS = (
 DISK_FAULTS = ("old_disk", "stale_majority", "empty_disk", "corrupt_disk")
 NETWORK_FAULTS = ("isolation", "partition", "one_way_partition", "cut_path")
 CLOCK_FAULTS = ("wrong_clock", "wrong_clock", "all_clocks_ahead")
+HOST_FAULTS = ("kill_host", "kill_host", "pause_host", "pause_host", "drain_host", "kill_all_hosts")
 # `status` lags by up to 2 s, so an earlier result may describe the time before a fault.
 STATUS_LAG_S = 3
 RECOVERY_DELAY_S = 15
@@ -77,6 +78,8 @@ class FaultInjector:
         if isinstance(self._cluster, MachineCluster):
             names += self._rng.choices(NETWORK_FAULTS, k=self._rng.randint(1, 2))
             names += self._rng.choices(CLOCK_FAULTS, k=self._rng.randint(0, 1))
+        if self._cluster.hosts:
+            names += self._rng.choices(HOST_FAULTS, k=self._rng.randint(2, 4))
         if is_replicated and self._rng.random() < 0.75:
             names.append(self._rng.choice(DISK_FAULTS))
         faults = list(map(self._generate_fault, names))
@@ -171,13 +174,13 @@ class FaultInjector:
                     arguments = ("quantity", "set-checkpoint-mode", quantity, mode)
                     self._session.run_cli(*arguments, "--timeout=5s")
             case "pause":
-                with pause_nodes(fault.nodes[:1]):
+                with pause_processes(fault.nodes[:1]):
                     time.sleep(fault.duration_s + 0.5)
             case "pause_in_turn":
                 # A deposed leader resumes while its successor cannot answer.
                 fault.nodes[0].send_signal(signal.SIGSTOP)
                 time.sleep(FAILOVER_DURATION_S)
-                with pause_nodes(fault.nodes[1:]):
+                with pause_processes(fault.nodes[1:]):
                     fault.nodes[0].send_signal(signal.SIGCONT)
                     time.sleep(fault.duration_s + 0.5)
             case name if isinstance(self._cluster, MachineCluster) and name in NETWORK_FAULTS:
@@ -185,6 +188,8 @@ class FaultInjector:
                     time.sleep(fault.duration_s + 1)
             case name if isinstance(self._cluster, MachineCluster) and name in CLOCK_FAULTS:
                 step_clocks(self._cluster, fault)
+            case name if name in HOST_FAULTS:
+                disrupt_hosts(self._cluster.hosts, fault)
             case _:
                 stopped_nodes = stop_nodes(fault)
                 time.sleep(fault.duration_s)
@@ -193,9 +198,9 @@ class FaultInjector:
         self._session.history.append_event("fault", start=start, name=fault.name, nodes=node_ids)
 
     def _check_health(self, start: float, has_disk_fault: bool) -> bool:
-        for node in self._nodes:
-            node.send_signal(signal.SIGCONT)
-            node.start_process()
+        for process in (*self._nodes, *self._cluster.hosts):
+            process.send_signal(signal.SIGCONT)
+            process.start_process()
         exit_code, output = self._session.run_cli("status", "--json")
         if exit_code != 0:
             return False
@@ -208,6 +213,8 @@ class FaultInjector:
             self._session.run_cli("region", "recover", "all")
             self._session.history.append_event("recovery")
             time.sleep(STATUS_LAG_S)
+        if self._cluster.hosts and not all(region.get("host") for region in status["regions"]):
+            return False
         replica_count = min(3, len(self._nodes))
         return all(
             group["leader"] is not None
@@ -244,12 +251,30 @@ def step_clocks(cluster: MachineCluster, fault: Fault) -> None:
         cluster.set_clock_offset(node, 0)
 
 
+def disrupt_hosts(hosts: list[LocalProcess], fault: Fault) -> None:
+    """Stops or pauses one remote host, or kills all of them, for the duration of `fault`."""
+    if fault.name != "kill_all_hosts":
+        hosts = [fault.rng.choice(hosts)]
+    if fault.name == "pause_host":
+        # A pause of about 0.2 s ends while the storage leaders revoke the leases.
+        with pause_processes(hosts):
+            time.sleep(fault.duration_s + fault.rng.uniform(0.1, 0.3))
+        return
+    if fault.name == "drain_host":
+        hosts[0].stop_process(signal.SIGTERM)
+    else:
+        kill_processes(hosts)
+    time.sleep(fault.duration_s)
+    for host in hosts:
+        host.start_process()
+
+
 def stop_nodes(fault: Fault) -> list[LocalNode]:
     """Stops the nodes that `fault` affects, damages the disk if it says so, and returns them."""
     node = fault.nodes[0]
     match fault.name:
         case "kill_all":
-            kill_nodes(fault.nodes)
+            kill_processes(fault.nodes)
             return fault.nodes
         case "kill":
             node.stop_process()
@@ -277,7 +302,7 @@ def stop_nodes(fault: Fault) -> list[LocalNode]:
             time.sleep(FAILOVER_DURATION_S)
             fault.nodes[1].stop_process()
             time.sleep(FAILOVER_DURATION_S)
-            kill_nodes(fault.nodes)
+            kill_processes(fault.nodes)
             node.modify_disk(node.restore_disk)
             node.start_process()
             fault.nodes[1].start_process()
@@ -286,18 +311,18 @@ def stop_nodes(fault: Fault) -> list[LocalNode]:
     return [node]
 
 
-def kill_nodes(nodes: list[LocalNode]) -> None:
-    """Kills `nodes`. Pausing them first makes the crashes nearly simultaneous."""
-    with pause_nodes(nodes):
-        for node in nodes:
-            node.stop_process()
+def kill_processes(processes: Sequence[LocalProcess]) -> None:
+    """Kills `processes`. Pausing them first makes the crashes nearly simultaneous."""
+    with pause_processes(processes):
+        for process in processes:
+            process.stop_process()
 
 
 @contextmanager
-def pause_nodes(nodes: list[LocalNode]) -> Iterator[None]:
-    """Pauses `nodes` for the duration of the block."""
-    for node in nodes:
-        node.send_signal(signal.SIGSTOP)
+def pause_processes(processes: Sequence[LocalProcess]) -> Iterator[None]:
+    """Pauses `processes` for the duration of the block."""
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
     yield
-    for node in nodes:
-        node.send_signal(signal.SIGCONT)
+    for process in processes:
+        process.send_signal(signal.SIGCONT)

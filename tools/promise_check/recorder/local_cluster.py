@@ -1,6 +1,6 @@
 """A cluster of `zinc-flux up`, and control over its processes and disks.
 
-Invariant: only `up`, its children and the nodes that this module restarts are signaled.
+Invariant: only `up`, its children and the processes that this module restarts are signaled.
 """
 
 import json
@@ -33,29 +33,29 @@ def run_program(*words: object) -> None:
         raise ChildProcessError(f"{words} exited with {process.returncode}: {process.stderr}")
 
 
-class LocalNode:
-    """One node. Its methods are idempotent, so that faults can overlap."""
+class LocalProcess:
+    """One node or remote host. Its methods are idempotent, so that faults can overlap."""
 
-    def __init__(self, entry: JsonObject, history: HistoryWriter) -> None:
-        self.node_id: int = entry["id"]
+    def __init__(
+        self, name: str, entry: JsonObject, log_path: Path, history: HistoryWriter
+    ) -> None:
+        self.name = name
         self.command_prefix: list[str] = []
         self._command: list[str] = entry["command"]
-        self._data_dir = self._root_dir = Path(entry["data_dir"])
-        self._copy_dir = self._data_dir.with_suffix(".copy")
-        self._log_path = self._data_dir.parent / "logs" / f"node-{self.node_id}.log"
+        self._log_path = log_path
         self._history = history
         self._lock = threading.RLock()
         self._process_id: int | None = entry["pid"]
         self._child: subprocess.Popen[bytes] | None = None
 
     def send_signal(self, signal_number: signal.Signals) -> None:
-        """Signals the node unless it is stopped. An exit without a signal is a `failure` event."""
+        """Signals the process unless it is stopped. An exit without a signal is a `failure`."""
         with self._lock:
             if self._process_id is None:
                 return
             if self._has_exited():
                 self._process_id = None
-                self._history.append_event("failure", message=f"node {self.node_id} exited")
+                self._history.append_event("failure", message=f"{self.name} exited")
             else:
                 os.kill(self._process_id, signal_number)
 
@@ -65,15 +65,35 @@ class LocalNode:
             if signal_number != signal.SIGKILL:
                 self.send_signal(signal.SIGCONT)
             self.send_signal(signal_number)
-            wait_until(self._has_exited, f"node {self.node_id} to exit", 0.005)
+            wait_until(self._has_exited, f"{self.name} to exit", 0.005)
             self._process_id = None
 
     def start_process(self) -> None:
-        """Runs the node's `command` of cluster.json unless the node is running."""
+        """Runs the `command` of cluster.json unless the process is running."""
         with self._lock:
             if self._process_id is None:
                 self._child = spawn_process(self.command_prefix + self._command, self._log_path)
                 self._process_id = self._child.pid
+
+    def _has_exited(self) -> bool:
+        if self._child is not None:
+            return self._child.poll() is not None
+        with suppress(ProcessLookupError):
+            if self._process_id is not None:
+                os.kill(self._process_id, 0)
+                return False
+        return True
+
+
+class LocalNode(LocalProcess):
+    """One node, and its disk."""
+
+    def __init__(self, entry: JsonObject, history: HistoryWriter) -> None:
+        self.node_id: int = entry["id"]
+        self._data_dir = self._root_dir = Path(entry["data_dir"])
+        self._copy_dir = self._data_dir.with_suffix(".copy")
+        log_path = self._data_dir.parent / "logs" / f"node-{self.node_id}.log"
+        super().__init__(f"node {self.node_id}", entry, log_path, history)
 
     def set_binary(self, binary: str) -> None:
         """Makes the next start use `binary`."""
@@ -119,15 +139,6 @@ class LocalNode:
                 contents[rng.randrange(written_length)] ^= 1 << rng.randrange(8)
                 path.write_bytes(contents)
 
-    def _has_exited(self) -> bool:
-        if self._child is not None:
-            return self._child.poll() is not None
-        with suppress(ProcessLookupError):
-            if self._process_id is not None:
-                os.kill(self._process_id, 0)
-                return False
-        return True
-
 
 @dataclass
 class LocalCluster:
@@ -143,7 +154,10 @@ class LocalCluster:
     has_zones: bool = False
     has_salvages: bool = False
     has_rolling_upgrade: bool = False
+    # If it is positive, the nodes are storage nodes.
+    host_count: int = 0
     nodes: list[LocalNode] = field(default_factory=list)
+    hosts: list[LocalProcess] = field(default_factory=list)
     _process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -156,13 +170,20 @@ class LocalCluster:
         self.cluster_path.unlink(missing_ok=True)
         log_path = self.directory.with_name("up.log")
         options = [f"--nodes={self.node_count}", f"--clock-rate={self.clock_rate}"]
+        options += [f"--hosts={self.host_count}"] if self.host_count else []
         command = [self.binary, "up", self.world, *options, f"--data-dir={self.directory}"]
         process = self._process = spawn_process(command, log_path)
         wait_until(lambda: self.cluster_path.exists() or process.poll() is not None, "cluster.json")
         if process.poll() is not None:
             raise ChildProcessError(f"up exited with {process.returncode}: {log_path.read_text()}")
-        entries = json.loads(self.cluster_path.read_text(encoding="utf-8"))["nodes"]
-        self.nodes = [LocalNode(entry, self.history) for entry in entries]
+        cluster = json.loads(self.cluster_path.read_text(encoding="utf-8"))
+        self.nodes = [LocalNode(entry, self.history) for entry in cluster["nodes"]]
+        self.hosts = [
+            LocalProcess(
+                host["name"], host, self.directory / "logs" / f"{host['name']}.log", self.history
+            )
+            for host in cluster.get("hosts", [])
+        ]
 
     def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
         """Stops every node with `signal_number`, and then starts every node with `binary`."""
@@ -174,9 +195,9 @@ class LocalCluster:
             node.start_process()
 
     def stop_nodes(self) -> None:
-        """Kills every node and stops `up`."""
-        for node in self.nodes:
-            node.stop_process()
+        """Kills every node and host, and stops `up`."""
+        for process in (*self.nodes, *self.hosts):
+            process.stop_process()
         if self._process is not None:
             self._process.terminate()
             self._process.wait()
