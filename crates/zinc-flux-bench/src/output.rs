@@ -169,6 +169,13 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
     ] {
         writeln!(output, "{name:<28}{value:.precision$}")?;
     }
+    if let Some((host_cores, storage_cores)) = performance
+        .host_cpu_cores
+        .zip(performance.storage_cpu_cores)
+    {
+        writeln!(output, "{:<28}{host_cores:.3}", "host_cpu_cores")?;
+        writeln!(output, "{:<28}{storage_cores:.3}", "storage_cpu_cores")?;
+    }
     if let Some(hold_ms) = performance.max_lock_hold_ms {
         let fraction = performance.long_lock_hold_fraction.unwrap_or(0.0);
         writeln!(output, "{:<28}{hold_ms:.1}", "max_lock_hold_ms")?;
@@ -232,6 +239,7 @@ fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
         )?;
         print_latency(output, "  failover_ms", fault.failover_ms)?;
         print_latency(output, "  fast_failover_ms", fault.fast_failover_ms)?;
+        print_latency(output, "  fast_resume_ms", fault.fast_resume_ms)?;
         print_latency(output, "  command_latency_ms", fault.command_latency_ms)?;
     }
     for message in report.correctness.findings.iter().chain(&report.failures) {

@@ -225,19 +225,43 @@ impl Plan {
 
     /// Returns the time that `slow_physics` faults add to a tick of `region` at run time `time`.
     pub fn get_added_tick_cost(&self, region: RegionId, time: Duration) -> Duration {
-        let costs = self.workload.faults.iter().filter_map(|fault| {
-            let FaultKind::SlowPhysics {
-                added_tick_cost_ms,
-                duration_s,
-            } = fault.kind
-            else {
-                return None;
-            };
-            let period = self.to_run_time(fault.at_s)..self.to_run_time(fault.at_s + duration_s);
-            (self.get_target_region(fault) == Some(region) && period.contains(&time))
-                .then(|| Duration::from_secs_f64(added_tick_cost_ms / 1e3))
-        });
+        let costs = self
+            .iter_region_faults(region, time)
+            .map(|kind| match kind {
+                FaultKind::SlowPhysics {
+                    added_tick_cost_ms, ..
+                } => Duration::from_secs_f64(added_tick_cost_ms / 1e3),
+                _ => Duration::ZERO,
+            });
         costs.sum()
+    }
+
+    /// Returns the tick period of `region` at run time `time`.
+    pub fn get_tick_period(&self, region: RegionId, time: Duration) -> Duration {
+        (self
+            .schedule
+            .get_tick_rate(region, self.schedule.to_frame(time)))
+        .get_period()
+    }
+
+    /// Returns whether a tick of `region` at run time `time` ends its process.
+    pub fn has_crashing_physics(&self, region: RegionId, time: Duration) -> bool {
+        (self.iter_region_faults(region, time))
+            .any(|kind| matches!(kind, FaultKind::CrashingPhysics { .. }))
+    }
+
+    /// Iterates over the faults that name `region` and are in progress at run time `time`.
+    fn iter_region_faults(
+        &self,
+        region: RegionId,
+        time: Duration,
+    ) -> impl Iterator<Item = FaultKind> {
+        let faults = self.workload.faults.iter().filter(move |fault| {
+            let end_s = fault.at_s + fault.kind.get_duration_s();
+            self.get_target_region(fault) == Some(region)
+                && (self.to_run_time(fault.at_s)..self.to_run_time(end_s)).contains(&time)
+        });
+        faults.map(|fault| fault.kind)
     }
 
     /// Lists the target nodes of `fault` in ascending order. While the `leader` of a target region

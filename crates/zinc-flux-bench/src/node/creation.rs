@@ -18,7 +18,7 @@ const MAX_REGION_VISITS_PER_S: f64 = 1e6;
 /// Submits this node's regions, and blocks until the whole world runs.
 pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()> {
     let node_index = node.get_config().node_id.0;
-    let node_count = plan.workload.deployment.node_count;
+    let node_count = plan.workload.deployment.get_member_count();
     let visit_count = f64::from(node_count) * plan.world.regions.len() as f64;
     let query_interval = MIN_QUERY_INTERVAL.max(Duration::from_secs_f64(
         visit_count / MAX_REGION_VISITS_PER_S,

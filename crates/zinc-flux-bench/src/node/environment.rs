@@ -105,8 +105,8 @@ impl Clock for SkewedClock {
 /// Applies partitions, degradations and the injected round trip to outbound packets.
 pub struct FaultyNetwork {
     conditions: Arc<NodeConditions>,
-    /// Indexed by peer.
-    one_way_delays: Vec<Duration>,
+    /// The process index of each node ID, and the delay of the packets to it.
+    peers: Vec<(u32, Duration)>,
     rng: fastrand::Rng,
 }
 
@@ -131,19 +131,20 @@ impl FaultyNetwork {
             return None;
         }
         let node = conditions.node;
+        // A storage node cannot tell its hosts apart, so they add the whole round trip.
+        let delay = one_way_delay * (1 + u32::from(deployment.find_node_id(node).is_none()));
         let get_delay = |peer| {
             let is_delayed = deployment.get_machine_index(peer)
                 != deployment.get_machine_index(node)
                 && plan.get_host_index(peer, host_count) == plan.get_host_index(node, host_count);
-            if is_delayed {
-                one_way_delay
-            } else {
-                Duration::ZERO
-            }
+            if is_delayed { delay } else { Duration::ZERO }
         };
         Some(Box::new(Self {
             conditions: conditions.clone(),
-            one_way_delays: (0..deployment.node_count).map(get_delay).collect(),
+            peers: (deployment
+                .list_members()
+                .map(|peer| (peer, get_delay(peer))))
+            .collect(),
             rng: fastrand::Rng::with_seed(plan.workload.run.seed ^ u64::from(node) << 32),
         }))
     }
@@ -151,18 +152,19 @@ impl FaultyNetwork {
 
 impl PacketFilter for FaultyNetwork {
     fn filter_packet(&mut self, peer: NodeId, packet: &mut Vec<u8>, delays: &mut Vec<Duration>) {
+        let Some(&(peer, delay)) = self.peers.get(peer.0 as usize) else {
+            // The destination is a remote host, which applies the conditions itself.
+            return delays.push(Duration::ZERO);
+        };
         let conditions = self.conditions.lock_conditions();
-        conditions.repeat_frames(self.conditions.node, peer.0, packet);
-        let delivery = conditions.draw_delivery(self.conditions.node, peer.0, &mut self.rng);
-        delays.resize(
-            delivery.copy_count,
-            delivery.delay + self.one_way_delays[peer.0 as usize],
-        );
+        conditions.repeat_frames(self.conditions.node, peer, packet);
+        let delivery = conditions.draw_delivery(self.conditions.node, peer, &mut self.rng);
+        delays.resize(delivery.copy_count, delivery.delay + delay);
     }
 
     fn is_silent(&mut self, peer: NodeId) -> bool {
-        self.conditions
-            .lock_conditions()
-            .is_partitioned(peer.0, self.conditions.node)
+        (self.peers.get(peer.0 as usize)).is_some_and(|&(peer, _)| {
+            (self.conditions.lock_conditions()).is_partitioned(peer, self.conditions.node)
+        })
     }
 }

@@ -14,10 +14,15 @@ use super::tick_threads::TickThreads;
 use crate::clock::RunClock;
 use crate::framing::encode_message;
 
-const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval of a loop that no tick wakes: before the start, and on a storage node.
+const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A storage leader keeps the input of a slower region until shortly before its tick.
+const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct HostLoop<'a> {
     node: &'a NodeHandle,
+    node_index: u32,
+    is_storage: bool,
     node_clock: &'a SkewedClock,
     plan: Arc<Plan>,
     threads: TickThreads,
@@ -30,6 +35,7 @@ pub struct HostLoop<'a> {
 impl<'a> HostLoop<'a> {
     pub fn new(
         node: &'a NodeHandle,
+        node_index: u32,
         plan: Arc<Plan>,
         node_clock: &'a SkewedClock,
         thread_count: usize,
@@ -37,8 +43,10 @@ impl<'a> HostLoop<'a> {
     ) -> io::Result<Self> {
         Ok(Self {
             node,
+            node_index,
+            is_storage: node_index >= plan.workload.deployment.node_count,
             node_clock,
-            threads: TickThreads::new(plan.clone(), node.get_config().node_id.0, thread_count)?,
+            threads: TickThreads::new(plan.clone(), node_index, thread_count)?,
             plan,
             sampler,
             events: Vec::new(),
@@ -75,9 +83,11 @@ impl<'a> HostLoop<'a> {
                 .get_next_timeout()
                 .unwrap_or(Duration::MAX)
                 .min(next_sample_time);
-            self.node.wait_for_lifecycle_events(
-                clock.map_or(START_POLL_INTERVAL, |clock| clock.get_delay(wake_time)),
-            );
+            let delay = clock.map_or(EVENT_POLL_INTERVAL, |clock| clock.get_delay(wake_time));
+            self.node.wait_for_lifecycle_events(match self.is_storage {
+                true => delay.min(EVENT_POLL_INTERVAL),
+                false => delay,
+            });
         }
     }
 
@@ -95,12 +105,18 @@ impl<'a> HostLoop<'a> {
                     self.threads.lock_frame_loop().add_region(time, region)
                 }
                 RegionEvent::Released => self.threads.lock_frame_loop().remove_region(region),
+                // A transfer has reached a fast region only when its remote host holds it.
+                RegionEvent::Held { .. }
+                    if self.is_storage
+                        && self.plan.get_tick_period(region, time) <= MAX_FAST_TICK_PERIOD =>
+                {
+                    continue;
+                }
                 _ => {}
             }
-            let node = self.node.get_config().node_id.0;
             let observation = RegionObservation {
                 region,
-                node,
+                node: self.node_index,
                 time_us: to_microseconds(time),
                 event,
             };

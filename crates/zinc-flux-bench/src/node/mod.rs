@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 use tracing_subscriber::EnvFilter;
-use zinc_flux::{Environment, Node, NodeConfig};
+use zinc_flux::{Environment, HostConfig, Node, NodeConfig, RemoteHost};
 use zinc_flux_workload::{Conditions, Plan, Workload};
 
 use crate::clock::RunClock;
@@ -29,15 +29,27 @@ use disk::FaultyDisk;
 use environment::{FaultyNetwork, NodeConditions, SkewedClock};
 use host_loop::HostLoop;
 use sampler::Sampler;
+pub use tick_threads::CRASH_EXIT_CODE;
 
 const MAX_TICK_THREAD_COUNT: usize = 4;
+
+/// What a process runs.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ProcessConfig {
+    /// A member of the cluster, with the path of its configuration file.
+    Node(PathBuf),
+    RemoteHost(Box<HostConfig>),
+}
 
 /// The first line of a node's input.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NodeSettings {
     /// The workload, as TOML.
     pub workload: String,
-    pub config_path: PathBuf,
+    /// The index of the process in the workload.
+    pub node_index: u32,
+    pub config: ProcessConfig,
+    pub data_directory: PathBuf,
     pub host_count: u32,
     /// `None` until the world runs; only then does the node take part in creating it.
     pub clock: Option<RunClock>,
@@ -74,11 +86,11 @@ pub fn run_node() -> anyhow::Result<()> {
         .context("standard input is empty")??;
     let settings: NodeSettings = serde_json::from_str(&first_line)?;
     let plan = Arc::new(Plan::new(Workload::parse(&settings.workload, &[])?)?);
-    let config = NodeConfig::load(&settings.config_path)?;
-    let node_index = config.node_id.0;
+    let node_index = settings.node_index;
 
     let conditions = Arc::new(NodeConditions::new(node_index, settings.conditions));
-    let disk = FaultyDisk::new(&plan, &config.data_dir, conditions.clone());
+    // A remote host never opens its disk, and gets no restore point.
+    let disk = FaultyDisk::new(&plan, &settings.data_directory, conditions.clone());
     disk.set_restore_points(&settings.restore_points)?;
     let node_clock = Arc::new(SkewedClock::new(
         plan.get_node_timing(node_index),
@@ -97,26 +109,34 @@ pub fn run_node() -> anyhow::Result<()> {
         std::process::exit(2);
     });
 
-    let node = Node::start_with_environment(config, environment)?;
+    let node = match settings.config {
+        ProcessConfig::Node(path) => {
+            Node::start_with_environment(NodeConfig::load(path)?, environment)?
+        }
+        ProcessConfig::RemoteHost(config) => {
+            RemoteHost::connect_with_environment(*config, environment)?.into()
+        }
+    };
     tracing::info!(
         process_id = std::process::id(),
         "the benchmark node started"
     );
     let handle = node.get_handle();
     thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));
-    if settings.clock.is_none() {
+    if settings.clock.is_none() && !node.is_remote_host() {
         creation::create_local_regions(&node, &plan)?;
     }
     let thread_count = count_tick_threads(&plan, node_index, settings.host_count)?;
-    let sampler = Sampler::new(settings.has_breakdown);
-    HostLoop::new(&node, plan, &node_clock, thread_count, sampler)?.run_frames(&run_clock)?;
+    let sampler = Sampler::new(node_index, settings.has_breakdown);
+    HostLoop::new(&node, node_index, plan, &node_clock, thread_count, sampler)?
+        .run_frames(&run_clock)?;
     Ok(node.shut_down()?)
 }
 
 /// Gives each node of a host an equal share of its cores, less one for the runtime's own threads.
 fn count_tick_threads(plan: &Plan, node_index: u32, host_count: u32) -> io::Result<usize> {
     let host_index = plan.get_host_index(node_index, host_count);
-    let local_node_count = (0..plan.workload.deployment.node_count)
+    let local_node_count = (0..plan.workload.deployment.get_process_count())
         .filter(|&node| plan.get_host_index(node, host_count) == host_index)
         .count();
     let core_count = thread::available_parallelism()?.get() / local_node_count;

@@ -14,13 +14,15 @@ use crate::clock::{get_process_cpu_time, get_unix_time};
 const TIMED_TICK_INTERVAL: u32 = 16;
 
 pub struct Sampler {
+    node_index: u32,
     process_id: u64,
     has_breakdown: bool,
 }
 
 impl Sampler {
-    pub fn new(has_breakdown: bool) -> Self {
+    pub fn new(node_index: u32, has_breakdown: bool) -> Self {
         Self {
+            node_index,
             has_breakdown,
             process_id: to_microseconds(get_unix_time()),
         }
@@ -34,11 +36,11 @@ impl Sampler {
     ) -> ResourceSample {
         let cpu_us = to_microseconds(get_process_cpu_time());
         let metrics = node.get_io_metrics();
-        let core_metrics = node.inspect_core(|core| core.get_metrics());
+        let core_metrics = node.get_core_metrics();
         let data_directory = &node.get_config().data_dir;
         let lock_holds = node.get_lock_holds();
         ResourceSample {
-            node: node.get_config().node_id.0,
+            node: self.node_index,
             process_id: self.process_id,
             time_us: to_microseconds(now),
             cpu_us,

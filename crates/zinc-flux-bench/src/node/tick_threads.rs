@@ -23,6 +23,9 @@ const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(2500);
 /// Each job contributes this fraction, inverted, to the smoothed tick cost.
 const COST_SMOOTHING_DIVISOR: u32 = 16;
 
+/// The exit code of a process that `crashing_physics` has ended.
+pub const CRASH_EXIT_CODE: i32 = 86;
+
 /// What all threads of a node share.
 struct SharedState {
     plan: Arc<Plan>,
@@ -88,6 +91,11 @@ impl Worker {
         due: DueTick,
         timer: &mut SampledTimer,
     ) -> anyhow::Result<()> {
+        if (self.shared.plan).has_crashing_physics(due.region, due.begin_time) {
+            // The lock keeps other threads from leaving half an observation.
+            let _output = self.shared.output.lock();
+            std::process::exit(CRASH_EXIT_CODE);
+        }
         let term = tick.get_term();
         timer.begin_tick();
         let observation = self.generator.run_tick(&mut tick, term, due, timer)?;

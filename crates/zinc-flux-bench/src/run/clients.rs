@@ -15,6 +15,7 @@ use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::to_microseconds;
 
 use super::auditor;
+use super::directory::get_bootstrap_token;
 use super::players::HostPlayers;
 use super::progress::RunState;
 use crate::clock::RunClock;
@@ -151,9 +152,7 @@ fn run_client(
 /// Returns the configuration of a client whose `urls` are indexed by node.
 pub fn build_client_config(configs: &[NodeConfig]) -> anyhow::Result<ClientConfig> {
     let http_configs = || configs.iter().filter_map(|config| config.http.as_ref());
-    let token = http_configs()
-        .find_map(|http| http.bootstrap_token.clone())
-        .unwrap_or_default();
+    let token = get_bootstrap_token(configs);
     let ca_certificate = configs[0]
         .tls
         .as_ref()

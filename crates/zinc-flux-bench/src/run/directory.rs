@@ -4,18 +4,22 @@
 //! files of this run, and a host that restarts during the run finds its data again.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use zinc_flux::{
-    CertificateAuthority, ClusterLayout, NodeConfig, NodeLayout, Tuning, WorldId, load_node_configs,
+    CertificateAuthority, ClusterLayout, HostConfig, NodeConfig, NodeId, NodeLayout, NodeRole,
+    Tuning, WorldId, get_node_config_path, load_node_configs,
 };
 use zinc_flux_workload::Plan;
 use zinc_flux_workload::file::PlayerSettings;
 
 use crate::arguments::RunArguments;
+use crate::node::ProcessConfig;
 use crate::node::restore_point::remove_directory;
+
+const HOST_CONNECT_TIMEOUT_MS: u64 = 86_400_000;
 
 /// The values that all hosts of a run must share. They protect nothing but this run's world.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -49,15 +53,17 @@ impl ClusterIdentity {
 /// Assigns addresses and failure domains to all nodes of the run.
 pub fn build_layout(plan: &Plan, arguments: &RunArguments) -> anyhow::Result<ClusterLayout> {
     let deployment = &plan.workload.deployment;
-    let node_count = deployment.node_count;
+    let node_count = deployment.get_member_count();
     let mut layout = if arguments.hosts.is_empty() {
         ClusterLayout::for_loopback(node_count as usize)?
     } else {
         let base_port = arguments.base_port;
         let nodes = (0..node_count).map(|node| {
             let http_port = u16::try_from(u32::from(base_port) + 2 + 2 * node).ok()?;
-            let host = arguments.hosts
-                [plan.get_host_index(node, arguments.get_host_count()) as usize]
+            let host = arguments.hosts[plan.get_host_index(
+                deployment.get_process_index(NodeId(node)),
+                arguments.get_host_count(),
+            ) as usize]
                 .clone();
             Some(NodeLayout {
                 host,
@@ -72,13 +78,54 @@ pub fn build_layout(plan: &Plan, arguments: &RunArguments) -> anyhow::Result<Clu
             format!("--base-port {base_port} leaves too few ports for {node_count} nodes")
         })?)?
     };
-    for (index, node) in (0..).zip(&mut layout.nodes) {
+    for (index, node) in deployment.list_members().zip(&mut layout.nodes) {
         node.machine = Some(format!("machine-{}", deployment.get_machine_index(index)));
-        node.rack = deployment
-            .get_rack_index(index)
-            .map(|rack| format!("rack-{rack}"));
+        node.rack = find_rack_name(plan, index);
     }
     Ok(layout)
+}
+
+fn find_rack_name(plan: &Plan, node: u32) -> Option<String> {
+    Some(format!(
+        "rack-{}",
+        plan.workload.deployment.get_rack_index(node)?
+    ))
+}
+
+/// Returns what the process with the index `node` runs, and its data directory, which also names its log.
+pub fn build_process_config(
+    plan: &Plan,
+    directory: &Path,
+    configs: &[NodeConfig],
+    node: u32,
+) -> anyhow::Result<(ProcessConfig, PathBuf)> {
+    let deployment = &plan.workload.deployment;
+    if let Some(node_id) = deployment.find_node_id(node) {
+        let config = ProcessConfig::Node(get_node_config_path(directory, node_id));
+        return Ok((config, configs[node_id.0 as usize].data_dir.clone()));
+    }
+    let name = format!("host-{node}");
+    let machine_name = || format!("machine-{}", deployment.get_machine_index(node));
+    let config = HostConfig {
+        name: name.clone(),
+        zone: Some(find_rack_name(plan, node).unwrap_or_else(machine_name)),
+        // A fault may keep every storage node down while the host starts.
+        connect_timeout_ms: HOST_CONNECT_TIMEOUT_MS,
+        link_events: true,
+        tuning: configs[0].tuning,
+        ..HostConfig::from_node_configs(configs, get_bootstrap_token(configs))?
+    };
+    Ok((
+        ProcessConfig::RemoteHost(config.into()),
+        directory.join(name),
+    ))
+}
+
+pub fn get_bootstrap_token(configs: &[NodeConfig]) -> String {
+    let mut tokens = configs
+        .iter()
+        .filter_map(|config| config.http.as_ref()?.bootstrap_token.clone());
+    tokens.next().unwrap_or_default()
 }
 
 /// Returns the address on which the hosts listen: that of the nodes, or IPv4 for host names.
@@ -122,6 +169,9 @@ impl RunDirectory {
         Ok(layout.write(&self.path, |config| {
             config.tuning = tuning;
             config.link_events = true;
+            if plan.workload.deployment.storage_node_count.is_some() {
+                config.role = NodeRole::Storage;
+            }
             if let Some(http) = &mut config.http
                 && (plan.workload.players.as_ref()).is_some_and(PlayerSettings::uses_tls)
             {

@@ -6,25 +6,27 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::vec::Drain;
 
 use anyhow::Context;
 use rustix::process::Signal;
-use zinc_flux::{NodeConfig, get_node_config_path};
-use zinc_flux_workload::{
-    Conditions, DiskDamage, FaultAction, Observation, Plan, StealPauses, StopMode,
-};
+use zinc_flux::NodeConfig;
+use zinc_flux_workload::{Conditions, DiskDamage, FaultAction, Observation, StealPauses, StopMode};
 
+use super::directory::build_process_config;
 use super::process::NodeProcess;
+use super::progress::RunState;
 use crate::clock::RunClock;
 use crate::node::restore_point::{RestorePoint, remove_directory};
-use crate::node::{NodeSettings, NodeUpdate};
+use crate::node::{CRASH_EXIT_CODE, NodeSettings, NodeUpdate, ProcessConfig};
 
 /// The memory of all output rings of a host. A node blocks if its ring fills between two polls.
 const TOTAL_RING_BYTES: usize = 32 << 20;
 /// Decoded observations are many times larger than encoded ones. The page faults of decoding all
 /// rings at once would let them fill again.
 const FULL_BATCH_LENGTH: usize = 4096;
+const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
 const QUOTED_LOG_LINE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,17 +37,20 @@ enum NodeState {
     Stopping,
     /// Suspended until its restart, which keeps its connections open and silent.
     PoweredOff,
+    /// Ended by `crashing_physics` at this time.
+    Crashed(Instant),
 }
 
 struct LocalNode {
     settings: NodeSettings,
-    data_directory: PathBuf,
     log_path: PathBuf,
     next_log_path: PathBuf,
     process: Option<NodeProcess>,
     state: NodeState,
     /// The pauses of each `cpu_steal` fault so far, which also apply to a later process.
     steal_pauses: Vec<StealPauses>,
+    /// The number of graceful stops, each of which gives a remote host a new build label.
+    build_number: u32,
 }
 
 /// The nodes that this host runs, by node index.
@@ -57,45 +62,50 @@ pub struct LocalNodes {
 }
 
 impl LocalNodes {
-    /// Starts one process for each of `configs`; `clock` is set if the run has already begun.
+    /// Starts this host's processes; `clock` is set if the run has already begun.
     pub fn start(
-        plan: &Plan,
+        state: &RunState,
         directory: &Path,
         configs: &[NodeConfig],
-        host_count: u32,
         clock: Option<RunClock>,
         has_breakdown: bool,
     ) -> anyhow::Result<Self> {
+        let (plan, deployment) = (&state.plan, &state.plan.workload.deployment);
         let workload = toml::to_string(&plan.workload)?;
-        let nodes = configs.iter().map(|config| {
+        // Storage nodes start before their hosts.
+        let indexes = (deployment.list_members()).chain(0..deployment.list_members().start);
+        let indexes = Vec::from_iter(indexes.filter(|&index| state.is_local_node(index)));
+        let nodes = indexes.iter().map(|&node_index| {
+            let (config, data_directory) =
+                build_process_config(plan, directory, configs, node_index)?;
             let node = LocalNode {
+                log_path: data_directory.with_extension("log"),
+                next_log_path: data_directory.with_extension("log"),
                 settings: NodeSettings {
                     workload: workload.clone(),
-                    config_path: get_node_config_path(directory, config.node_id),
-                    host_count,
+                    node_index,
+                    config,
+                    data_directory,
+                    host_count: state.host_count,
                     clock,
                     has_breakdown,
                     conditions: Conditions::default(),
                     restore_points: Vec::new(),
                 },
-                data_directory: config.data_dir.clone(),
-                log_path: config.data_dir.with_extension("log"),
-                next_log_path: config.data_dir.with_extension("log"),
                 process: None,
                 state: NodeState::Running,
                 steal_pauses: Vec::new(),
+                build_number: 0,
             };
-            (config.node_id.0, node)
+            anyhow::Ok((node_index, node))
         });
         let mut local_nodes = Self {
-            nodes: nodes.collect(),
+            nodes: nodes.collect::<Result<_, _>>()?,
             executable: std::env::current_exe()?,
             observations: Vec::new(),
             rng: fastrand::Rng::with_seed(plan.workload.run.seed),
         };
-        configs
-            .iter()
-            .try_for_each(|config| local_nodes.start_node(config.node_id.0))?;
+        (indexes.into_iter()).try_for_each(|index| local_nodes.start_node(index))?;
         Ok(local_nodes)
     }
 
@@ -118,6 +128,10 @@ impl LocalNodes {
                 handle_batch(self.observations.drain(..))?;
             }
             let Some(mut process) = node.process.take() else {
+                if matches!(node.state, NodeState::Crashed(time) if time.elapsed() >= CRASH_RESTART_DELAY)
+                {
+                    restarting_nodes.push(index);
+                }
                 continue;
             };
             if !process.read_observations(&mut self.observations)? {
@@ -125,7 +139,9 @@ impl LocalNodes {
                 continue;
             }
             let status = process.reap_process(&mut self.observations)?;
-            if node.state == NodeState::Running {
+            if node.state == NodeState::Running && status.code() == Some(CRASH_EXIT_CODE) {
+                node.state = NodeState::Crashed(Instant::now());
+            } else if node.state == NodeState::Running {
                 let log_tail = read_log_tail(&node.log_path)?;
                 self.observations.push(Observation::Error(format!(
                     "node {index} exited unexpectedly ({status}):\n{log_tail}"
@@ -175,7 +191,7 @@ impl LocalNodes {
     /// Sends the logs of the processes that start from now on to other files.
     pub fn set_log_extension(&mut self, extension: &str) {
         for node in self.nodes.values_mut() {
-            node.next_log_path = node.data_directory.with_extension(extension);
+            node.next_log_path = node.settings.data_directory.with_extension(extension);
         }
     }
 
@@ -194,6 +210,13 @@ impl LocalNodes {
             return Ok(());
         };
         let result = match *action {
+            FaultAction::CreateRestorePoint(..)
+            | FaultAction::DeleteRestorePoint(..)
+            | FaultAction::DamageDisk(..)
+                if !node.has_disk() =>
+            {
+                Ok(())
+            }
             FaultAction::StartNode(index) => return self.start_node(index),
             FaultAction::StopNode(_, mode) => node.stop_process(mode),
             FaultAction::PauseNode(_) => node.send_signal(Signal::STOP),
@@ -227,6 +250,9 @@ impl LocalNodes {
         let node = self.nodes.get_mut(&index).expect("the node is local");
         node.log_path.clone_from(&node.next_log_path);
         node.reap_process(&mut self.observations)?;
+        if let ProcessConfig::RemoteHost(config) = &mut node.settings.config {
+            config.build_label = format!("build-{}", node.build_number);
+        }
         let process =
             NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, ring_bytes);
         node.process = Some(process.with_context(|| format!("cannot start node {index}"))?);
@@ -242,7 +268,11 @@ impl LocalNodes {
 
 impl LocalNode {
     fn is_disk_full(&self, index: u32) -> bool {
-        self.settings.conditions.get_disk_condition(index).is_full
+        self.has_disk() && self.settings.conditions.get_disk_condition(index).is_full
+    }
+
+    fn has_disk(&self) -> bool {
+        matches!(self.settings.config, ProcessConfig::Node(_))
     }
 
     fn send_update(&mut self, update: &NodeUpdate) -> io::Result<()> {
@@ -281,6 +311,7 @@ impl LocalNode {
             StopMode::Terminate => (NodeState::Stopping, Signal::TERM),
             StopMode::PowerLoss => (NodeState::PoweredOff, Signal::STOP),
         };
+        self.build_number += u32::from(mode == StopMode::Terminate);
         self.state = state;
         self.send_signal(signal)
     }
@@ -294,7 +325,9 @@ impl LocalNode {
     }
 
     fn get_restore_point_path(&self, id: usize) -> PathBuf {
-        self.data_directory.with_extension(format!("restore-{id}"))
+        self.settings
+            .data_directory
+            .with_extension(format!("restore-{id}"))
     }
 
     fn set_restore_point(&mut self, id: usize, is_retained: bool) -> io::Result<()> {
@@ -313,16 +346,17 @@ impl LocalNode {
     fn damage_disk(&self, damage: DiskDamage, rng: &mut fastrand::Rng) -> io::Result<()> {
         // A node that has not run since a restore point was due has not created it.
         for path in &self.settings.restore_points {
-            RestorePoint::open(path, &self.data_directory)?;
+            RestorePoint::open(path, &self.settings.data_directory)?;
         }
         match damage {
-            DiskDamage::Wipe => remove_directory(&self.data_directory)
-                .and_then(|()| fs::create_dir(&self.data_directory)),
-            DiskDamage::Corruption => flip_bits(&self.data_directory, rng),
-            DiskDamage::Rollback(id) => {
-                RestorePoint::open(&self.get_restore_point_path(id), &self.data_directory)?
-                    .restore_directory(&self.data_directory)
-            }
+            DiskDamage::Wipe => remove_directory(&self.settings.data_directory)
+                .and_then(|()| fs::create_dir(&self.settings.data_directory)),
+            DiskDamage::Corruption => flip_bits(&self.settings.data_directory, rng),
+            DiskDamage::Rollback(id) => RestorePoint::open(
+                &self.get_restore_point_path(id),
+                &self.settings.data_directory,
+            )?
+            .restore_directory(&self.settings.data_directory),
         }
     }
 }

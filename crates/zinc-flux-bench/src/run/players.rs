@@ -81,7 +81,14 @@ impl HostPlayers {
         if settings.sends_through_followers
             && let Some(region) = state.plan.find_crowded_region()
         {
-            (config.urls).remove(state.plan.get_initial_leader(region) as usize);
+            let leader = match state.plan.workload.deployment.storage_node_count {
+                None => state.plan.get_initial_leader(region),
+                Some(_) => {
+                    let regions = Client::new(config.clone())?.list_regions().await?;
+                    regions[region.0 as usize].group.target_replicas[0]
+                }
+            };
+            (config.urls).remove(leader as usize);
             config.routes_to_leaders = false;
         }
         config.command_attempt_timeout = Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);

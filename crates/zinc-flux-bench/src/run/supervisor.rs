@@ -35,15 +35,12 @@ pub fn supervise_nodes(
     configs: &[NodeConfig],
     mut update_progress: impl FnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let is_local = |config: &&NodeConfig| state.is_local_node(config.node_id.0);
-    let local_configs: Vec<_> = configs.iter().filter(is_local).cloned().collect();
     // A clock exists at this point only if the host has restarted during the run.
     let initial_clock = state.lock_progress().clock;
     let mut nodes = LocalNodes::start(
-        &state.plan,
+        state,
         directory,
-        &local_configs,
-        state.host_count,
+        configs,
         initial_clock,
         arguments.workload.breakdown,
     )?;

@@ -150,6 +150,11 @@ pub enum FaultKind {
         /// Length of the fault.
         duration_s: f64,
     },
+    /// Each tick of the region in `owner_of_region` ends its process, which restarts after a second.
+    CrashingPhysics {
+        /// Length of the fault.
+        duration_s: f64,
+    },
     /// SIGTERM, one node per interval.
     RollingRestart {
         /// Time between consecutive nodes.
@@ -229,6 +234,7 @@ impl FaultKind {
             | Self::ProcessPause { duration_s }
             | Self::CpuSteal { duration_s, .. }
             | Self::SlowPhysics { duration_s, .. }
+            | Self::CrashingPhysics { duration_s }
             | Self::Partition { duration_s, .. }
             | Self::OneWayPartition { duration_s, .. }
             | Self::NetworkDegradation(NetworkDegradation { duration_s, .. }) => duration_s,

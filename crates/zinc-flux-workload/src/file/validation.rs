@@ -370,11 +370,13 @@ impl Workload {
             FaultKind::Partition { .. } | FaultKind::OneWayPartition { .. }
         );
         require(
-            !matches!(fault.kind, FaultKind::SlowPhysics { .. })
-                || matches!(fault.target, Some(FaultTarget::OwnerOfRegion(_))),
+            !matches!(
+                fault.kind,
+                FaultKind::SlowPhysics { .. } | FaultKind::CrashingPhysics { .. }
+            ) || matches!(fault.target, Some(FaultTarget::OwnerOfRegion(_))),
             "target",
             fault.target,
-            "owner_of_region, which names the region of slow_physics",
+            "owner_of_region, which names the region of the physics",
         )?;
         let Some(target) = fault.target else {
             let has_default = matches!(

@@ -77,8 +77,16 @@ impl<'a> CounterProbe<'a> {
                 .target_leaders
                 .values()
                 .next_back()
-                .filter(|_| fastrand::bool());
-            Ok(target.copied().unwrap_or_else(|| self.prober.choose_node()))
+                .filter(|_| fastrand::bool())
+                .and_then(|&node| {
+                    self.prober
+                        .state
+                        .plan
+                        .workload
+                        .deployment
+                        .find_node_id(node)
+                });
+            Ok(target.map_or_else(|| self.prober.choose_node(), |node| node.0))
         };
         (stream::repeat(()).then(choose_node))
             .try_for_each_concurrent(MAX_PENDING_READ_COUNT, async |node| {

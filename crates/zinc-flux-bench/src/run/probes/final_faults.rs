@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join;
 use tokio::time::{sleep, timeout};
-use zinc_flux::RegionId;
+use zinc_flux::{NodeId, RegionId};
 use zinc_flux_client::ClientConfig;
 use zinc_flux_client::api::{ClusterStatus, GroupStatus};
 use zinc_flux_workload::file::FaultKind;
@@ -125,6 +125,28 @@ impl FinalProbes<'_> {
         }
     }
 
+    /// Returns the process index of the node with the ID `node`.
+    fn get_index(&self, node: u32) -> u32 {
+        (self.prober.state.plan.workload.deployment).get_process_index(NodeId(node))
+    }
+
+    /// Returns the node ID of the region's Raft leader. Only one that runs physics reports its terms.
+    async fn find_leader(&self) -> Option<u32> {
+        if self
+            .prober
+            .state
+            .plan
+            .workload
+            .deployment
+            .storage_node_count
+            .is_none()
+        {
+            return self.prober.state.lock_leaders().find_leader(self.region);
+        }
+        let status = self.prober.client.get_status().await.ok()?;
+        status.regions.get(self.region.0 as usize)?.group.leader
+    }
+
     fn perform_actions(
         &self,
         actions: impl IntoIterator<Item = FaultAction>,
@@ -145,7 +167,7 @@ impl FinalProbes<'_> {
                     | FaultKind::DiskCorruption { .. }
             )
         });
-        if workload.deployment.node_count == 1 {
+        if workload.deployment.get_member_count() == 1 {
             return Ok(());
         }
         if has_damaged_disk && let Some(replicas) = self.find_settled_replicas().await? {
@@ -179,7 +201,7 @@ impl FinalProbes<'_> {
             Ok(replicas.is_some_and(|nodes: [u32; 3]| {
                 nodes
                     .iter()
-                    .all(|&node| self.nodes.borrow().is_running(node))
+                    .all(|&node| self.nodes.borrow().is_running(self.get_index(node)))
             }))
         })
         .await
@@ -188,23 +210,30 @@ impl FinalProbes<'_> {
 
     /// Runs an old disk and a lagging replica without the only replica that has the last write.
     async fn start_stale_majority(&self, [old, lagging, current]: [u32; 3]) -> anyhow::Result<()> {
+        let [old_index, lagging_index, current_index] =
+            [old, lagging, current].map(|node| self.get_index(node));
         let restore_point_id = self.prober.state.plan.workload.faults.len();
-        self.perform_actions([FaultAction::CreateRestorePoint(old, restore_point_id)])?;
+        self.perform_actions([FaultAction::CreateRestorePoint(old_index, restore_point_id)])?;
         wait_until("a restore point", async || {
-            Ok(self.nodes.borrow().has_restore_point(old, restore_point_id))
+            Ok(self
+                .nodes
+                .borrow()
+                .has_restore_point(old_index, restore_point_id))
         })
         .await?;
-        self.perform_actions([FaultAction::StopNode(lagging, StopMode::Kill)])?;
+        self.perform_actions([FaultAction::StopNode(lagging_index, StopMode::Kill)])?;
         let write = timeout(PROGRESS_TIMEOUT, self.counter.write_next_value()).await;
         let write =
             write.with_context(|| format!("no write succeeded without node {lagging}"))??;
-        self.nodes.borrow().suspend_nodes(|node| node == current)?;
+        self.nodes
+            .borrow()
+            .suspend_nodes(|node| node == current_index)?;
         self.perform_actions([
-            FaultAction::StopNode(old, StopMode::Kill),
-            FaultAction::DamageDisk(old, DiskDamage::Rollback(restore_point_id)),
-            FaultAction::DeleteRestorePoint(old, restore_point_id),
-            FaultAction::StartNode(old),
-            FaultAction::StartNode(lagging),
+            FaultAction::StopNode(old_index, StopMode::Kill),
+            FaultAction::DamageDisk(old_index, DiskDamage::Rollback(restore_point_id)),
+            FaultAction::DeleteRestorePoint(old_index, restore_point_id),
+            FaultAction::StartNode(old_index),
+            FaultAction::StartNode(lagging_index),
         ])?;
         for node in [old, lagging] {
             let client = self.prober.get_node_client(node)?;
@@ -221,7 +250,7 @@ impl FinalProbes<'_> {
             .await
         };
         try_join(read_at(old), read_at(lagging)).await?;
-        self.perform_actions([FaultAction::ResumeNode(current)])?;
+        self.perform_actions([FaultAction::ResumeNode(current_index)])?;
         wait_until("a read after an old disk", async || {
             self.counter.read_value(old).await
         })
@@ -234,17 +263,22 @@ impl FinalProbes<'_> {
 
     /// Asks the leader for a read while every other node is suspended.
     async fn read_without_quorum(&self) -> anyhow::Result<()> {
-        let find_leader = || self.prober.state.lock_leaders().find_leader(self.region);
-        let has_leader = async || match find_leader() {
-            Some(node) => Ok(self.counter.read_value(node).await? && find_leader() == Some(node)),
+        let has_leader = async || match self.find_leader().await {
+            Some(node) => {
+                Ok(self.counter.read_value(node).await? && self.find_leader().await == Some(node))
+            }
             None => Ok(false),
         };
         // The workload's faults may have left the region without a quorum.
-        let (true, Some(node)) = (poll_until(HEALTH_TIMEOUT, has_leader).await?, find_leader())
-        else {
+        let (true, Some(node)) = (
+            poll_until(HEALTH_TIMEOUT, has_leader).await?,
+            self.find_leader().await,
+        ) else {
             return Ok(());
         };
-        self.nodes.borrow().suspend_nodes(|other| other != node)?;
+        self.nodes
+            .borrow()
+            .suspend_nodes(|other| other != self.get_index(node))?;
         let result = timeout(READ_TIMEOUT, self.counter.read_value(node)).await;
         self.prober.record_probe(ProbeObservation::IsolatedRead {
             region: self.region,

@@ -286,7 +286,7 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
 
 #[rustfmt::skip]
 fn register_host_metrics(registry: &mut Registry, status: &ClusterStatus) {
-    let Some(hosts) = &status.hosts else { return };
+    let hosts = status.hosts.as_deref().unwrap_or_default();
     let draining_count = hosts.iter().filter(|host| host.is_draining).count();
     let unhosted_count = status.regions.iter().filter(|region| region.lacks_host).count();
     register_gauges(registry, &[
