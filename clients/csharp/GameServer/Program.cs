@@ -5,12 +5,14 @@ using System.Runtime.InteropServices;
 using GameServer;
 using ZincFlux;
 
+bool isRemoteHost = args is ["--connect", ..];
+args = isRemoteHost ? args[1..] : args;
 uint nodeCount = 0;
 if (args is not ([_, _] or [_, _, "--create", _])
     || !ulong.TryParse(args[1], out ulong account)
     || (args.Length == 4 && !uint.TryParse(args[3], out nodeCount)))
 {
-    Console.Error.WriteLine("usage: GameServer NODE_CONFIG ACCOUNT [--create NODE_COUNT]");
+    Console.Error.WriteLine("usage: GameServer (NODE_CONFIG | --connect HOST_CONFIG) ACCOUNT [--create NODE_COUNT]");
     return 2;
 }
 
@@ -20,7 +22,7 @@ using var termination = PosixSignalRegistration.Create(PosixSignal.SIGTERM, Requ
 try
 {
     Library.EnableLogging("warn");
-    using Node node = Node.Start(args[0]);
+    using Node node = isRemoteHost ? Node.Connect(args[0]) : Node.Start(args[0]);
     RunFrames(node, args.Length == 4 ? Task.Run(() => LakePhysics.CreateLake(node, nodeCount)) : Task.CompletedTask);
     node.ShutDown();
     return 0;

@@ -258,7 +258,7 @@ typedef uint32_t ZfPresence;
 // may use it at once, except during `zf_batch_end`.
 typedef struct ZfBatch ZfBatch;
 
-// A running node. Any number of threads may use it at once, except during `zf_node_shut_down`.
+// A running node or remote host. Any number of threads may use it at once, except during `zf_node_shut_down`.
 typedef struct ZfNode ZfNode;
 
 // Rounds an array of fluxes toward zero and carries each remainder to the next call, so that 0.3
@@ -678,6 +678,14 @@ ZfStatus zf_node_start(const char *config_path, struct ZfNode **node);
 // Starts the only node of a world, without sockets. `world_id` is a UUID that the host chooses;
 // the same `world_id` and `data_dir` resume the world.
 ZfStatus zf_node_start_embedded(const char *world_id, const char *data_dir, struct ZfNode **node);
+
+// Starts a remote host from its TOML configuration file, whose keys the variables `ZINC_FLUX_HOST_*`
+// override. It blocks until a storage node accepts the host. Every other function works as on a node.
+ZfStatus zf_node_connect(const char *config_path,
+                         struct ZfNode **node);
+
+// Like `zf_node_connect`, with the settings of the variables `ZINC_FLUX_HOST_*` alone.
+ZfStatus zf_node_connect_from_environment(struct ZfNode **node);
 
 // Hands the node's regions over, stops it and frees it. It blocks for up to 10 s, and returns
 // `ZF_STATUS_STOPPED` if the node had failed. NULL is ignored. Other handles must still be freed.

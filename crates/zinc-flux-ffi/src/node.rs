@@ -6,12 +6,14 @@ use std::mem::MaybeUninit;
 use std::sync::{Arc, Mutex};
 
 use tracing_subscriber::EnvFilter;
-use zinc_flux::{HostEvent, Node, NodeConfig, NodeId, RegionId};
+use zinc_flux::{
+    HostConfig, HostEvent, Node, NodeConfig, NodeId, RegionId, RemoteHost, StartError,
+};
 
 use crate::arguments::{borrow_text, require_pointer};
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
 
-/// A running node. Any number of threads may use it at once, except during `zf_node_shut_down`.
+/// A running node or remote host. Any number of threads may use it at once, except during `zf_node_shut_down`.
 pub struct ZfNode {
     pub(crate) node: Node,
     /// Events that did not fit the host's buffer.
@@ -33,11 +35,14 @@ fn ignore_unhandled_sigpipe() {
     }
 }
 
-fn start_node(config: NodeConfig, output: Option<&mut MaybeUninit<Box<ZfNode>>>) -> CallResult {
+fn create_node(
+    start: impl FnOnce() -> Result<Node, StartError>,
+    output: Option<&mut MaybeUninit<Box<ZfNode>>>,
+) -> CallResult {
     let output = require_pointer("node", output)?;
     #[cfg(unix)]
     ignore_unhandled_sigpipe();
-    let node = Node::start(config).map_err(|error| Failure::new(ZfStatus::StartFailed, error))?;
+    let node = start().map_err(|error| Failure::new(ZfStatus::StartFailed, error))?;
     output.write(Box::new(ZfNode {
         node,
         pending_events: Mutex::default(),
@@ -81,7 +86,8 @@ pub unsafe extern "C" fn zf_node_start(
     run_call(|| {
         // SAFETY: the crate's pointer contract.
         let path = unsafe { borrow_text("config_path", config_path) }?;
-        start_node(NodeConfig::load(path).map_err(Failure::from_invalid)?, node)
+        let config = NodeConfig::load(path).map_err(Failure::from_invalid)?;
+        create_node(|| Node::start(config), node)
     })
 }
 
@@ -103,7 +109,36 @@ pub unsafe extern "C" fn zf_node_start_embedded(
         };
         let world_id = (world_id.parse())
             .map_err(|error| Failure::from_invalid(format!("world_id {error}")))?;
-        start_node(NodeConfig::new(world_id, NodeId(0), data_dir), node)
+        create_node(
+            || Node::start(NodeConfig::new(world_id, NodeId(0), data_dir)),
+            node,
+        )
+    })
+}
+
+/// Starts a remote host from its TOML configuration file, whose keys the variables `ZINC_FLUX_HOST_*`
+/// override. It blocks until a storage node accepts the host. Every other function works as on a node.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_node_connect(
+    config_path: *const c_char,
+    node: Option<&mut MaybeUninit<Box<ZfNode>>>,
+) -> ZfStatus {
+    run_call(|| {
+        // SAFETY: the crate's pointer contract.
+        let path = unsafe { borrow_text("config_path", config_path) }?;
+        let config = HostConfig::load(path).map_err(Failure::from_invalid)?;
+        create_node(|| RemoteHost::connect(config).map(Node::from), node)
+    })
+}
+
+/// Like `zf_node_connect`, with the settings of the variables `ZINC_FLUX_HOST_*` alone.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_node_connect_from_environment(
+    node: Option<&mut MaybeUninit<Box<ZfNode>>>,
+) -> ZfStatus {
+    run_call(|| {
+        let config = HostConfig::from_environment().map_err(Failure::from_invalid)?;
+        create_node(|| RemoteHost::connect(config).map(Node::from), node)
     })
 }
 

@@ -46,6 +46,12 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_node_start_embedded(byte* worldId, byte* dataDir, nint* node);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_node_connect(byte* configPath, nint* node);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_node_connect_from_environment(nint* node);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_node_shut_down(nint node);
 
     [DllImport(LibraryName, ExactSpelling = true)]

@@ -119,6 +119,40 @@ unsafe partial class Node
         return status;
     }
 
+    /// <summary>Starts a remote host from its TOML configuration file, whose keys the variables <c>ZINC_FLUX_HOST_*</c>
+    /// override. It blocks until a storage node accepts the host. Every other function works as on a node.</summary>
+    public static Node Connect(string configPath)
+    {
+        TryConnect(configPath, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="Connect"/>, but returns the status instead of throwing it.</summary>
+    public static Status TryConnect(string configPath, out Node node)
+    {
+        using var arena = new Arena(stackalloc byte[Arena.StackByteCount]);
+        nint output;
+        Status status = NativeMethods.zf_node_connect(arena.CopyString(configPath), &output);
+        node = status == Status.Ok ? new Node(output) : default!;
+        return status;
+    }
+
+    /// <summary>Like <c>zf_node_connect</c>, with the settings of the variables <c>ZINC_FLUX_HOST_*</c> alone.</summary>
+    public static Node ConnectFromEnvironment()
+    {
+        TryConnectFromEnvironment(out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="ConnectFromEnvironment"/>, but returns the status instead of throwing it.</summary>
+    public static Status TryConnectFromEnvironment(out Node node)
+    {
+        nint output;
+        Status status = NativeMethods.zf_node_connect_from_environment(&output);
+        node = status == Status.Ok ? new Node(output) : default!;
+        return status;
+    }
+
     /// <summary>Returns <c>ZF_STATUS_STOPPED</c> if the node has stopped by itself, as after a failed disk write.
     /// The host should then exit, so that its supervisor restarts it.</summary>
     public void CheckRunning()

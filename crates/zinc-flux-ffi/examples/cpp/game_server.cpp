@@ -136,8 +136,14 @@ void run_frames(const ZfNode* node, uint64_t account, std::future<void> creation
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
+  const bool is_remote_host = argument_count > 1 && std::string(arguments[1]) == "--connect";
+  if (is_remote_host) {
+    --argument_count;
+    ++arguments;
+  }
   if (argument_count != 3 && (argument_count != 5 || std::string(arguments[3]) != "--create")) {
-    std::cerr << "usage: game_server NODE_CONFIG ACCOUNT [--create NODE_COUNT]\n";
+    std::cerr << "usage: game_server (NODE_CONFIG | --connect HOST_CONFIG) ACCOUNT [--create "
+                 "NODE_COUNT]\n";
     return 2;
   }
   const uint64_t account = std::stoull(arguments[2]);
@@ -145,7 +151,7 @@ int main(int argument_count, char** arguments) try {
     std::signal(signal, [](int number) { stop_signal = number; });
   }
   check_status(zf_enable_logging("warn"));
-  auto node = create_handle<ZfNode>(zf_node_start, arguments[1]);
+  auto node = create_handle<ZfNode>(is_remote_host ? zf_node_connect : zf_node_start, arguments[1]);
   std::future<void> creation;
   if (argument_count == 5) {
     creation = std::async(std::launch::async, create_lake, node.get(), std::stoul(arguments[4]));
