@@ -92,6 +92,11 @@ impl ClusterStatus {
             );
             Some(ClusterProblem::new(Severity::Warning, message))
         }));
+        problems.extend(
+            self.archive
+                .iter()
+                .flat_map(crate::ArchiveStatus::list_problems),
+        );
         problems.sort_by_key(|problem| problem.severity);
         problems
     }

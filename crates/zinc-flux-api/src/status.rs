@@ -82,6 +82,9 @@ pub struct ClusterStatus {
     /// The changes to the topology that are not complete.
     #[serde(default)]
     pub topology_changes: Vec<crate::ChangeProgress>,
+    /// The archive, if an archiver has reported and the directory is reachable.
+    #[serde(default)]
+    pub archive: Option<crate::ArchiveStatus>,
     /// The remote hosts that are connected to the observer, in order of name. Null if the nodes run the physics.
     #[serde(default)]
     pub hosts: Option<Vec<HostStatus>>,

@@ -67,6 +67,11 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
         Some(false) => "Zones:       the loss of a rack is NOT tolerated now\n",
         None => "",
     };
+    let archive_line = status
+        .archive
+        .as_ref()
+        .map(describe_archive)
+        .unwrap_or_default();
     let directory = &status.directory;
     print_line(format!(
         "World:       \"{}\", ID {}{creation_notice}\n\
@@ -75,6 +80,7 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
          Directory:   leader {}, replicas {}\n\
          Version:     release {}, format {}\n\
          {zone_line}\
+         {archive_line}\
          Last audit:  {}\n",
         escape_control_characters(&world.name),
         world.id,
@@ -110,6 +116,17 @@ fn summarize_rates(regions: &[RegionStatus]) -> String {
         .iter()
         .map(|(label, count)| format!("{count} {label}"));
     parts.collect::<Vec<_>>().join(", ")
+}
+
+fn describe_archive(archive: &zinc_flux_api::ArchiveStatus) -> String {
+    let recovery_point = match archive.recovery_point_unix_ms {
+        Some(_) => "recovery point",
+        None => "no recovery point; started",
+    };
+    format!(
+        "Archive:     {recovery_point} {} s ago, {} gaps, {} bytes of history pending\n",
+        archive.age_s, archive.gap_count, archive.retained_bytes
+    )
 }
 
 fn describe_last_audit(status: &ClusterStatus) -> String {

@@ -46,9 +46,9 @@ use crate::message::{
     AnyControlRequest, RequestError, RequestId, RequestResult, Response, WorldInput,
 };
 pub use crate::message::{
-    AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView, ConfigStatus,
-    ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState,
-    HostOverview, MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion,
+    ArchiveRecord, AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView,
+    ConfigStatus, ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview,
+    GroupState, HostOverview, MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion,
     NodeDescriptor, NodeOverview, NodeVersion, RecoveryReport, RegionOverview, RegionPlacement,
     Remedy, ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, TopologyChange,
     UpgradeStatus, WorldPlan, WorldSummary,

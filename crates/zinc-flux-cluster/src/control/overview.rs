@@ -64,6 +64,7 @@ pub(super) fn build_status(
             .collect(),
         last_audit: None,
         topology_changes: Vec::new(),
+        archive: None,
         hosts: None,
         observer,
         is_partial: builder.is_partial(),

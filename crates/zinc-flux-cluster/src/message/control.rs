@@ -154,6 +154,8 @@ pub enum ControlRequest {
     GetUpgradeStatus,
     /// Activates the latest format that any member supports, if all do. Returns `Done`.
     FinalizeUpgrade,
+    /// Stores an archiver's report, or with `None` forgets the archive. Returns `Done`.
+    SetArchive(Option<super::ArchiveRecord>),
     /// Returns `InputChecksum`.
     GetInputChecksum,
 }
@@ -208,6 +210,7 @@ impl ControlRequest {
                 | Self::RevokeToken(_)
                 | Self::ListOutdatedNodes(_)
                 | Self::FinalizeUpgrade
+                | Self::SetArchive(_)
         )
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
-    AccountId, FrequentCheckpoint, QuantityId, Refusal, RegionId, RegionPhase, TickRate,
+    AccountId, FrequentCheckpoint, HistoryBacklog, QuantityId, Refusal, RegionId, RegionPhase,
+    TickRate,
 };
 
 use super::HostId;
@@ -36,6 +37,8 @@ pub struct RegionStatus {
     pub command_count: u64,
     /// The number of resident accounts.
     pub account_count: u32,
+    /// What the region retains for the archive.
+    pub history: HistoryBacklog,
     /// The highest ratio of escrow to its bound, over all outbound links and quantities.
     pub escrow_fraction: f32,
     /// Whether repeated physics failures have paused the region's ticks.

@@ -37,6 +37,8 @@ pub struct ClusterStatus {
     pub is_partial: bool,
     /// The changes to the topology that are not complete. Only the directory knows them.
     pub topology_changes: Vec<ChangeProgress>,
+    /// What the archiver has reported, if there is one. Only the directory knows it.
+    pub archive: Option<ArchiveRecord>,
     /// The remote hosts that are connected to the observer, by name. `None` unless the nodes are storage nodes.
     pub hosts: Option<Vec<HostOverview>>,
 }
@@ -54,6 +56,31 @@ pub struct HostOverview {
     pub tick_load: f64,
     /// Whether a region that the host runs is overloaded.
     pub is_overloaded: bool,
+}
+
+/// The progress of the world's archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveRecord {
+    /// The time of the archiver's first report.
+    pub start_unix_ms: u64,
+    /// The time of the latest cut that the archive can restore.
+    pub recovery_point_unix_ms: Option<u64>,
+    /// The time between two cuts.
+    pub interval_s: u64,
+    /// The gaps in the archived history.
+    pub gap_count: u64,
+}
+
+impl ArchiveRecord {
+    /// Returns this report with what only the `previous` one knows.
+    pub(crate) fn merge(self, previous: Option<Self>) -> Self {
+        previous.map_or(self, |previous| Self {
+            start_unix_ms: previous.start_unix_ms,
+            recovery_point_unix_ms: (self.recovery_point_unix_ms)
+                .or(previous.recovery_point_unix_ms),
+            ..self
+        })
+    }
 }
 
 /// The state of one node.

@@ -24,6 +24,7 @@ impl RegionStatus {
             cell_count: state.get_cell_count(),
             command_count: state.get_command_count(),
             account_count: state.get_accounts().len() as u32,
+            history: state.measure_history_backlog(),
             escrow_fraction: 0.0,
             is_paused: false,
             phase: state.get_phase(),

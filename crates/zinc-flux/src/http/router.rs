@@ -128,7 +128,10 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::recover_shard))
         .routes(routes!(admin::scan_registry))
         .routes(routes!(account_history::read_history))
-        .routes(routes!(account_history::stop_archiving))
+        .routes(routes!(
+            account_history::report_archive,
+            account_history::stop_archiving
+        ))
         .routes(routes!(salvage::execute_salvage_request))
         .routes(routes!(
             tokens::create_token,

@@ -561,6 +561,7 @@ fn build_round_input<'a>(
     RoundInput {
         view: &state.view,
         observations,
+        is_archived: state.archive.is_some(),
         marker: CutMarker {
             epoch: state.epoch,
             retains_state: audits.is_retaining_state(),

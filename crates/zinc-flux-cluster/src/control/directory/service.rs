@@ -132,6 +132,10 @@ impl DirectoryLeader {
                 }
                 return Ok(None);
             }
+            Public(ControlRequest::SetArchive(record)) => {
+                view.require_running()?;
+                DirectoryCommand::SetArchive(record)
+            }
             Peer(PeerRequest::GetStatus) => return self.enqueue_status_caller(view, reply_to),
             _ => return self.build_response(state, &request).map(Some),
         };
@@ -348,6 +352,7 @@ impl DirectoryLeader {
         let (view, observations) = (&state.view, &self.observations);
         let mut status = ClusterStatus {
             last_audit: state.audits.back().cloned(),
+            archive: state.archive,
             topology_changes: self.topology.list_pending_changes(&state.changes),
             ..build_status(observations, view, &state.former_nodes, observer)
         };

@@ -21,8 +21,8 @@ use crate::control::release::FormerNodes;
 use crate::legacy::count_lossy_recoveries;
 use crate::message::view_pages::PageKey;
 use crate::message::{
-    AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
-    ReplicaNodes, ShardId, ShardPlacement, TokenRecord, WorldPlan, WorldSummary,
+    ArchiveRecord, AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor,
+    RegionPlacement, ReplicaNodes, ShardId, ShardPlacement, TokenRecord, WorldPlan, WorldSummary,
 };
 
 const MAX_TOKEN_COUNT: usize = 1024;
@@ -53,6 +53,8 @@ pub(in crate::control) struct DirectoryState {
     /// The format that the world's creation or the latest finalized upgrade has activated, or 0.
     #[serde(skip)]
     pub(super) format_version: u8,
+    #[serde(skip)]
+    pub(super) archive: Option<ArchiveRecord>,
 }
 
 /// One entry of the directory's log.
@@ -139,6 +141,7 @@ pub(super) enum DirectoryCommand {
         version: u8,
         nodes: std::collections::BTreeSet<NodeId>,
     },
+    SetArchive(Option<ArchiveRecord>),
 }
 
 impl DirectoryCommand {
@@ -172,7 +175,7 @@ impl DirectoryState {
             ),
             &self.changes.recovery.node_check,
             // The fields of format 4.
-            (&self.former_nodes, self.format_version),
+            (&self.former_nodes, self.format_version, self.archive),
         ))
     }
 
@@ -197,7 +200,7 @@ impl DirectoryState {
                     let (node_check, remainder) = postcard::take_from_bytes(remainder)?;
                     state.changes.recovery.node_check = node_check;
                     if !remainder.is_empty() {
-                        (state.former_nodes, state.format_version) =
+                        (state.former_nodes, state.format_version, state.archive) =
                             postcard::from_bytes(remainder)?;
                     }
                 }
@@ -232,6 +235,9 @@ impl DirectoryState {
                 self.request_keys.store_result(key, result)?
             }
             DirectoryCommand::ConfirmLeadership => {}
+            DirectoryCommand::SetArchive(record) => {
+                self.archive = record.map(|record| record.merge(self.archive))
+            }
             DirectoryCommand::ActivateFormat { version, nodes } => {
                 self.activate_format(version, &nodes)?
             }

@@ -7,10 +7,12 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use zinc_flux_api::{ArchiveReport, ArchiveStatus};
+use zinc_flux_cluster::control::{ArchiveRecord, ClusterStatus, ControlRequest};
 use zinc_flux_cluster::{HistoryScan, RegionRequest};
 use zinc_flux_ledger::{HistoryAction, HistoryRequest};
 
-use super::{ApiError, ApiResult, Session};
+use super::{ApiError, ApiResult, JsonBody, Session};
 use crate::handle::FlushMode;
 use crate::http::admission::take_buffer;
 
@@ -54,10 +56,30 @@ pub async fn read_history(Extension(session): Extension<Session>, body: Body) ->
     Ok(body.into())
 }
 
+/// Records the progress of the archive, for the status and the metrics. Regions that are added
+/// afterwards record their history from the start.
+#[utoipa::path(put, path = "/v1/archive", request_body = ArchiveReport, responses((status = NO_CONTENT)))]
+pub async fn report_archive(
+    Extension(session): Extension<Session>,
+    JsonBody(report): JsonBody<ArchiveReport>,
+) -> ApiResult<StatusCode> {
+    let record = ArchiveRecord {
+        start_unix_ms: get_unix_time_ms(&session),
+        recovery_point_unix_ms: report.recovery_point_unix_ms,
+        interval_s: report.interval_s,
+        gap_count: report.gap_count,
+    };
+    (session.call_control(ControlRequest::SetArchive(Some(record)))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// Makes every region stop recording its history, and drop what the archive has not acknowledged. Stop the
 /// archiver first. After an error, repeat the request.
 #[utoipa::path(delete, path = "/v1/archive", responses((status = NO_CONTENT)))]
 pub async fn stop_archiving(Extension(mut session): Extension<Session>) -> ApiResult<StatusCode> {
+    session
+        .call_control(ControlRequest::SetArchive(None))
+        .await?;
     session.refresh_view().await?;
     let regions = Vec::from_iter(session.view.regions.keys().map(|region| region.0));
     let stop_region = |region| {
@@ -71,4 +93,28 @@ pub async fn stop_archiving(Extension(mut session): Extension<Session>) -> ApiRe
         .try_for_each(|_| std::future::ready(Ok(())))
         .await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn get_unix_time_ms(session: &Session) -> u64 {
+    session.server.node.get_time().unix.as_millis() as u64
+}
+
+pub(super) fn encode_archive(session: &Session, status: &ClusterStatus) -> Option<ArchiveStatus> {
+    let record = status.archive?;
+    let time_ms = (record.recovery_point_unix_ms).unwrap_or(record.start_unix_ms);
+    let mut archive = ArchiveStatus {
+        recovery_point_unix_ms: record.recovery_point_unix_ms,
+        age_s: get_unix_time_ms(session).saturating_sub(time_ms) / 1000,
+        interval_s: record.interval_s,
+        gap_count: record.gap_count,
+        ..ArchiveStatus::default()
+    };
+    for region in &status.regions {
+        let backlog =
+            (region.status.as_ref()).map_or_else(Default::default, |status| status.history);
+        archive.retained_bytes += backlog.byte_count;
+        archive.dropped_entry_count += backlog.dropped_entry_count;
+        (archive.dropping_regions).extend((backlog.dropped_entry_count > 0).then_some(region.id.0));
+    }
+    Some(archive)
 }

@@ -66,6 +66,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .iter()
             .map(super::topology::encode_change)
             .collect(),
+        archive: super::account_history::encode_archive(session, &status),
         hosts: (status.hosts.as_ref()).map(|hosts| hosts.iter().map(encode_host).collect()),
     };
     encoded_status.tolerates_zone_loss =

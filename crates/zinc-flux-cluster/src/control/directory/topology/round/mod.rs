@@ -28,6 +28,8 @@ const UNEXPECTED_RESPONSE_CAUSE: &str = "the response belongs to another request
 pub(in super::super) struct RoundInput<'a> {
     pub view: &'a ClusterView,
     pub observations: &'a Observations,
+    /// Whether new regions record their history.
+    pub is_archived: bool,
     /// The marker of the latest cut.
     pub marker: CutMarker,
 }

@@ -154,6 +154,7 @@ impl StagingRound {
         } else if let Some(new_region) = regions.iter().find(|new_region| new_region.id == region) {
             let mut state = build_state(input.view, new_region)?;
             state.stage_for_addition(reason, attempt.number);
+            state.restart_history(input.is_archived.then_some(context.config.history_limits));
             continue_history(context, input.view, input.observations, &mut state)?;
             let snapshot = state.encode_snapshot();
             let transfer_duration = estimate_slow_transfer_duration(snapshot.len(), 1);
