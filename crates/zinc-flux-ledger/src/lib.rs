@@ -73,7 +73,7 @@ pub use state::{
     HistorySelection, KnownAccount, LazyReport, LazySnapshot, Lease, LinkCounters, MergePayload,
     Message, MessageKind, MessageScan, MigrationError, Occupancy, PackedAccounts, ParcelId,
     ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState, Removal, RetentionLimits,
-    SettledCut, StepPosition, StreamId,
+    SettledCut, StateSource, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

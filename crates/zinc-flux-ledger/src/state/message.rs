@@ -60,6 +60,16 @@ impl Message {
         MESSAGE_HEADER_BYTES + measure_assets(&self.assets) + kind_bytes
     }
 
+    /// Returns whether it holds assets only if its kind gives them to an account.
+    pub(crate) fn has_valid_assets(&self) -> bool {
+        let discards_assets = match self.kind {
+            MessageKind::Cancellation { .. } | MessageKind::MissedCancellation { .. } => true,
+            MessageKind::Settlement { outcome, .. } => outcome == NoticeKind::OfferLost,
+            _ => false,
+        };
+        !discards_assets || self.assets == Assets::default()
+    }
+
     /// Returns what the sender gets if the addressee cannot take this message, if anything.
     pub(crate) fn build_return(&self) -> Option<Self> {
         let kind = match self.kind {

@@ -3,6 +3,7 @@
 //! Invariant: every state passes `check_shape`, so other modules index without checking again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_blob::{Blob, BlobError, Snapshot};
@@ -18,7 +19,7 @@ use super::lazy_snapshot::LazySnapshot;
 use super::legacy::{decode_accounts, read_format_2_value, read_format_3_value, read_links};
 use super::sizes::measure_parcel;
 
-use super::{AccountTable, HistoryPosition, Lease, Link, Payload, RegionState};
+use super::{AccountTable, HistoryPosition, Lease, Link, Payload, RegionState, StateSource};
 use crate::audit::add_totals;
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
 use crate::fields::LoggedFields;
@@ -342,16 +343,20 @@ impl RegionState {
         if Snapshot::has_packed_blobs(snapshot) {
             return Self::decode_with_blobs(&Snapshot::unpack(snapshot.to_vec().into())?);
         }
-        Self::decode_data(snapshot, &[])
+        Self::decode_data(snapshot, &[], None)
     }
 
     /// Decodes and validates the result of [`encode_with_blobs`](Self::encode_with_blobs). It reads the
     /// blobs with the accounts' balances, and retains those with their states.
     pub fn decode_with_blobs(snapshot: &Snapshot) -> Result<Self, DecodeError> {
-        Self::decode_data(&snapshot.data, &snapshot.blobs)
+        Self::decode_data(&snapshot.data, &snapshot.blobs, None)
     }
 
-    fn decode_data(snapshot: &[u8], mut blobs: &[Blob]) -> Result<Self, DecodeError> {
+    pub(super) fn decode_data(
+        snapshot: &[u8],
+        mut blobs: &[Blob],
+        state_source: Option<Arc<dyn StateSource>>,
+    ) -> Result<Self, DecodeError> {
         let mut reader = Reader::open_versioned(snapshot)?;
         // The initializers run in the order of the encoding.
         let mut state = Self {
@@ -394,6 +399,9 @@ impl RegionState {
         state.topology.removal = read_format_3_value(&mut reader)?;
         state.topology.frozen_feeds = read_format_3_value(&mut reader)?;
         let arrivals: Vec<(u64, AccountId)> = read_format_3_value(&mut reader)?;
+        if let Some(source) = state_source {
+            state.accounts.get_table_mut().set_state_source(source);
+        }
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;

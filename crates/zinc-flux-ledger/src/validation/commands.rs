@@ -9,7 +9,9 @@ use crate::codec::{Reader, check_field};
 use crate::command_batch::{Item, ItemReader};
 use crate::record::{CommandEntry, LoggedCommand};
 use crate::state::{Effect, Payload, measure_entry};
-use crate::{AccountId, CommandOutcome, FeedEntry, FlatOperation, Location, Operation, RegionId};
+use crate::{
+    AccountId, CommandOutcome, FeedEntry, FlatOperation, Location, Message, Operation, RegionId,
+};
 
 /// A write of one entry's effects to the state of an account.
 struct EntryWrite {
@@ -26,6 +28,14 @@ struct EntryWrites {
     writes: SmallVec<[EntryWrite; 4]>,
     /// The accounts that were created or have arrived. Every replica has their states in memory.
     loaded_accounts: SmallVec<[AccountId; 4]>,
+}
+
+/// The addressee's leader would discard such assets, and so write a record that no replica applies.
+fn check_message(message: &Message) -> Result<(), ValidationError> {
+    check_entry(
+        message.has_valid_assets(),
+        "assets in a message of a kind that has none",
+    )
 }
 
 impl RecordCheck<'_> {
@@ -97,9 +107,14 @@ impl RecordCheck<'_> {
                     }
                 }
                 Effect::ReasonTotal { reason, .. } => self.check_reason(&reason)?,
-                Effect::SendAccount { to_region, .. } | Effect::SendMessage { to_region, .. } => {
-                    self.check_receiver(to_region)?
+                Effect::SendAccount { to_region, .. } => self.check_receiver(to_region)?,
+                Effect::SendMessage {
+                    to_region, message, ..
+                } => {
+                    self.check_receiver(to_region)?;
+                    check_message(&message)?;
                 }
+                Effect::HoldMessage(message) => check_message(&message)?,
                 Effect::SetHistoryId(id) => {
                     // A receiver would take the deliveries of an earlier history for duplicates.
                     let ids = self.state.deliveries.get_history_id() + 1..1 << 127;
@@ -161,7 +176,6 @@ impl RecordCheck<'_> {
                 Effect::CreateAccount { account, .. } => writes.loaded_accounts.push(account),
                 Effect::CloseAccount(_)
                 | Effect::SendParcel { .. }
-                | Effect::HoldMessage(_)
                 | Effect::ReleaseMessage(_)
                 | Effect::SetOffer(..)
                 | Effect::SetMadeOffer(..)

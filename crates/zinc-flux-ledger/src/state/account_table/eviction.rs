@@ -16,7 +16,7 @@ use super::packer::Packer;
 use super::slots::{Slot, UNCHANGED};
 use super::{AccountTable, BlobLayout, PackedAccounts, create_slot};
 use crate::codec::DecodeError;
-use crate::{Account, AccountId};
+use crate::{Account, AccountId, StateSource};
 
 /// Accounts with less memory are never packed, and snapshots hold them inline.
 const DEFAULT_PACKING_THRESHOLD_BYTES: usize = 1 << 20;
@@ -57,7 +57,9 @@ impl PackedTier {
     #[inline(never)]
     pub fn get_account(&self, id: AccountId) -> Option<&Account> {
         self.decoded_accounts.get(&id).or_else(|| {
-            let account = self.accounts.decode_account(self.accounts.find_row(id)?.1);
+            let account = self
+                .accounts
+                .decode_account(id, self.accounts.find_row(id)?.1);
             let byte_count = DECODED_ACCOUNT_BYTES + account.state.estimate_loaded_memory();
             self.decoded_bytes.fetch_add(byte_count, Ordering::Relaxed);
             Some(self.decoded_accounts.insert(id, account.into()))
@@ -68,7 +70,7 @@ impl PackedTier {
     pub fn take_account(&mut self, id: AccountId) -> Option<(Account, u64)> {
         let (page, row) = self.accounts.find_row(id)?;
         let Some(account) = self.decoded_accounts.as_mut().remove(&id) else {
-            return Some((self.accounts.decode_account(row), page.arrival_version));
+            return Some((self.accounts.decode_account(id, row), page.arrival_version));
         };
         let byte_count = DECODED_ACCOUNT_BYTES + account.state.estimate_loaded_memory();
         *self.decoded_bytes.get_mut() -= byte_count;
@@ -173,6 +175,11 @@ impl AccountTable {
         self.usage.packing_threshold_bytes = byte_count;
     }
 
+    /// Makes later packed pages omit the states, and read them from `source`.
+    pub(crate) fn set_state_source(&mut self, source: Arc<dyn StateSource>) {
+        self.state_source = Some(source);
+    }
+
     /// Counts a write of `entry_bytes`, which has changed the memory of a state between these two sizes.
     pub(crate) fn count_entry_write(&mut self, entry_bytes: usize, [previous, next]: [usize; 2]) {
         // An overwrite leaves dead bytes in a blob, which only the next packing compacts.
@@ -194,7 +201,8 @@ impl AccountTable {
         let mut changes = Vec::from_iter(slots.filter(|slot| !previous.reflects_slot(slot)));
         changes.sort_unstable_by_key(|slot| slot.id);
         let options = (self.usage.packing_threshold_bytes, compacts_blobs);
-        Packer::merge_changes(previous, &changes, self.generation, options)
+        let source = self.state_source.clone();
+        Packer::merge_changes(previous, &changes, self.generation, options, source)
     }
 
     /// Uses `accounts`, and starts a sweep. They must result from this table or, for a leader's, from its
@@ -321,7 +329,9 @@ impl AccountTable {
         blobs: &[Blob],
     ) -> Result<(), DecodeError> {
         let oversized_ids = self.keys().copied().collect();
-        let accounts = PackedAccounts::decode_blobs(layout, blobs, self.generation, oversized_ids)?;
+        let (generation, source) = (self.generation, self.state_source.clone());
+        let accounts =
+            PackedAccounts::decode_blobs(layout, blobs, generation, oversized_ids, source)?;
         let row_counts = accounts.pages.iter().map(|page| page.get_ids().len());
         self.account_count += row_counts.sum::<usize>();
         self.packed.get_or_insert_default().accounts = accounts.into();
@@ -336,7 +346,7 @@ impl PackedAccounts {
     }
 
     fn has_equal_row(&self, slot: &Slot) -> bool {
-        let account = (self.find_row(slot.id)).map(|(_, row)| self.decode_account(row));
+        let account = (self.find_row(slot.id)).map(|(_, row)| self.decode_account(slot.id, row));
         let [packed_parts, slot_parts] = [account.as_ref(), slot.get_account()].map(|account| {
             let account = account?;
             let state_bytes = account.state.measure_bytes();

@@ -35,6 +35,7 @@ use slots::{Slot, SlotTable, UNCHANGED};
 pub use state::AccountState;
 pub(crate) use totals::AccountTotals;
 
+use super::StateSource;
 use super::sizes::measure_received_offers;
 use crate::{Account, AccountId};
 
@@ -55,6 +56,8 @@ pub struct AccountTable {
     /// It counts the region's records, so a leader and its committed state agree on it.
     generation: u64,
     usage: Usage,
+    /// On a remote host, which holds no blobs, where the states of packed accounts are read.
+    state_source: Option<Arc<dyn StateSource>>,
 }
 
 /// An account that may be changed.
@@ -109,7 +112,9 @@ impl AccountTable {
             return slot.get_account().map(Cow::Borrowed);
         }
         let packed = self.get_packed()?;
-        Some(Cow::Owned(packed.decode_account(packed.find_row(id)?.1)))
+        Some(Cow::Owned(
+            packed.decode_account(id, packed.find_row(id)?.1),
+        ))
     }
 
     /// Returns whether there is an account with `id`.
@@ -306,6 +311,7 @@ impl Default for AccountTable {
             account_count: 0,
             generation: FIRST_GENERATION,
             usage: Usage::default(),
+            state_source: None,
         }
     }
 }

@@ -1,7 +1,8 @@
 //! All accounts of a region at one generation, packed into pages whose states are in blobs.
 //!
 //! Invariant: every state location of a row is within a blob of `state_blobs`, and each blob's
-//! `live_bytes` is the sum of the locations in it.
+//! `live_bytes` is the sum of the locations in it. With a `state_source` there are no blobs, and only the
+//! `byte_count` of a location is valid.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,9 +13,9 @@ use zinc_flux_blob::Blob;
 use super::id_set::select_ids;
 use super::page::Page;
 use super::row::{StateLocation, read_row, read_valid_row};
-use super::state::{AccountState, Extent};
+use super::state::{AccountState, Extent, StateOrigin};
 use crate::codec::{DecodeError, check_field};
-use crate::{Account, AccountId, Balances};
+use crate::{Account, AccountId, Balances, StateSource};
 
 #[derive(Clone)]
 pub(super) struct StateBlob {
@@ -32,6 +33,7 @@ pub struct PackedAccounts {
     pub(super) pages: Vec<Arc<Page>>,
     /// Rows refer to these by index, so an unused one leaves a gap.
     pub(super) state_blobs: Vec<Option<StateBlob>>,
+    pub(super) state_source: Option<Arc<dyn StateSource>>,
     /// The accounts that are too large for a blob, in ascending order. They stay in their slots.
     pub(super) oversized_ids: Vec<AccountId>,
     /// The memory of the pages.
@@ -52,6 +54,7 @@ impl PackedAccounts {
         pages: Vec<Arc<Page>>,
         state_blobs: Vec<Option<StateBlob>>,
         oversized_ids: Vec<AccountId>,
+        state_source: Option<Arc<dyn StateSource>>,
     ) -> Self {
         Self {
             generation,
@@ -59,6 +62,7 @@ impl PackedAccounts {
             page_bytes: pages.iter().map(|page| page.measure_memory()).sum(),
             pages,
             state_blobs,
+            state_source,
             oversized_ids,
         }
     }
@@ -92,16 +96,19 @@ impl PackedAccounts {
             .flat_map(move |page| select_ids(page.get_ids(), &range))
     }
 
-    pub(super) fn get_extent(&self, location: &StateLocation) -> Extent {
+    fn get_origin(&self, id: AccountId, location: &StateLocation) -> StateOrigin {
+        if let Some(source) = &self.state_source {
+            return StateOrigin::Source(source.clone(), id);
+        }
         let state_blob = self.state_blobs[location.blob_index].as_ref();
-        Extent {
+        StateOrigin::Extent(Extent {
             blob: state_blob.expect("a row's blob is used").blob.clone(),
             range: location.range.clone(),
-        }
+        })
     }
 
-    /// Decodes `row`, without loading its state.
-    pub(super) fn decode_account(&self, row: &[u8]) -> Account {
+    /// Decodes the `row` of the account with `id`, without loading its state.
+    pub(super) fn decode_account(&self, id: AccountId, row: &[u8]) -> Account {
         let mut balances = Balances::default();
         let tail = read_valid_row(row, |quantity, balance| {
             balances.insert(quantity, balance);
@@ -109,7 +116,7 @@ impl PackedAccounts {
         Account {
             balances,
             state: (tail.state.as_ref()).map_or_else(AccountState::default, |location| {
-                AccountState::from_extent(self.get_extent(location), location.byte_count)
+                AccountState::from_origin(self.get_origin(id, location), location.byte_count)
             }),
             offers: tail.decode_offers().expect("a page validates its rows"),
         }
@@ -132,6 +139,7 @@ impl PackedAccounts {
         blobs: &[Blob],
         generation: u64,
         oversized_ids: Vec<AccountId>,
+        state_source: Option<Arc<dyn StateSource>>,
     ) -> Result<Self, DecodeError> {
         let used_count = (layout.is_state_blob_used.iter()).filter(|&&is_used| is_used);
         let is_complete = layout.page_count.checked_add(used_count.count()) == Some(blobs.len());
@@ -146,10 +154,12 @@ impl PackedAccounts {
             .collect();
         let mut pages = Vec::<Arc<Page>>::new();
         for blob in page_blobs {
-            let page = Page::decode(blob, &blob.read()?, |row| {
+            // A remote host encodes no snapshot, so it retains no encoding.
+            let retained_blob = state_source.is_none().then_some(blob);
+            let page = Page::decode(retained_blob, &blob.read()?, |row| {
                 let tail = read_row(row, |_, _| {})?;
                 tail.decode_offers()?;
-                if let Some(location) = &tail.state {
+                if let Some(location) = tail.state.as_ref().filter(|_| state_source.is_none()) {
                     let state_blob = (state_blobs.get_mut(location.blob_index))
                         .and_then(Option::as_mut)
                         .filter(|state_blob| location.range.end <= state_blob.blob.len());
@@ -167,7 +177,7 @@ impl PackedAccounts {
             check_field(is_ascending, "account ID", first_id.0 as usize)?;
             pages.push(page.into());
         }
-        let packed = Self::new(generation, pages, state_blobs, oversized_ids);
+        let packed = Self::new(generation, pages, state_blobs, oversized_ids, state_source);
         for &id in &packed.oversized_ids {
             check_field(packed.find_row(id).is_none(), "account ID", id.0 as usize)?;
         }

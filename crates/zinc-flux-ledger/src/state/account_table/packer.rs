@@ -3,6 +3,8 @@
 //! Invariant: it writes only the pages that change, the states that no blob holds, and the live states
 //! of mostly dead blobs. It changes nothing that a reader of the table can observe.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_blob::{Blob, BlobError, BlobId, MAX_BLOB_BYTES};
@@ -13,7 +15,7 @@ use super::row::{RowTail, StateLocation, encode_offers, read_valid_row, write_ro
 use super::slots::Slot;
 use super::state::{AccountState, Extent};
 use crate::codec::write_value;
-use crate::{AccountId, Balances};
+use crate::{AccountId, Balances, StateSource};
 
 /// An account with larger offers or a larger state, which only merges produce, is not packed.
 const MAX_PACKED_PART_BYTES: usize = MAX_BLOB_BYTES / 2;
@@ -31,6 +33,8 @@ struct StateWriter<'a> {
     /// The contents of the blobs whose states move to new ones.
     compacted_blobs: FxHashMap<BlobId, Bytes>,
     target_blob_bytes: usize,
+    /// Whether the pages are for a remote host, so that it writes and tracks nothing.
+    omits_states: bool,
     open_index: Option<usize>,
     open_contents: Vec<u8>,
     /// The states in `open_contents` that a slot holds.
@@ -38,7 +42,8 @@ struct StateWriter<'a> {
 }
 
 impl<'a> StateWriter<'a> {
-    fn new(blobs: &[Option<StateBlob>], target_blob_bytes: usize) -> Self {
+    fn new(blobs: &[Option<StateBlob>], target_blob_bytes: usize, omits_states: bool) -> Self {
+        let blobs = if omits_states { &[] } else { blobs };
         let used_blobs = (blobs.iter().enumerate())
             .filter_map(|(index, state_blob)| Some((state_blob.as_ref()?.blob.get_id(), index)));
         Self {
@@ -49,6 +54,7 @@ impl<'a> StateWriter<'a> {
                 .collect(),
             compacted_blobs: FxHashMap::default(),
             target_blob_bytes,
+            omits_states,
             open_index: None,
             open_contents: Vec::new(),
             open_states: Vec::new(),
@@ -87,7 +93,9 @@ impl<'a> StateWriter<'a> {
     }
 
     fn release_state(&mut self, location: &StateLocation) {
-        self.get_blob_mut(location.blob_index).live_bytes -= location.range.len();
+        if !self.omits_states {
+            self.get_blob_mut(location.blob_index).live_bytes -= location.range.len();
+        }
     }
 
     /// Appends the encoding that `write_state` produces to the open blob.
@@ -127,6 +135,14 @@ impl<'a> StateWriter<'a> {
     /// Returns the location of `state`, which is new unless a blob that stays holds it.
     fn store_state(&mut self, state: &'a AccountState) -> Result<StateLocation, BlobError> {
         let byte_count = state.measure_bytes();
+        if self.omits_states {
+            let (blob_index, range) = (0, 0..0);
+            return Ok(StateLocation {
+                blob_index,
+                range,
+                byte_count,
+            });
+        }
         if let Some(Extent { blob, range }) = state.get_extent()
             && !self.compacted_blobs.contains_key(&blob.get_id())
         {
@@ -180,11 +196,16 @@ impl<'a> Packer<'a> {
         mut changes: &[&'a Slot],
         generation: u64,
         (threshold_bytes, compacts_blobs): (usize, bool),
+        state_source: Option<Arc<dyn StateSource>>,
     ) -> Result<PackedAccounts, BlobError> {
         let target_blob_bytes = (threshold_bytes / 4).clamp(1, MAX_TARGET_BLOB_BYTES);
         let mut packer = Self {
             pages: PageBuilder::new((threshold_bytes >> 10).clamp(2, MAX_TARGET_ROW_COUNT)),
-            states: StateWriter::new(&previous.state_blobs, target_blob_bytes),
+            states: StateWriter::new(
+                &previous.state_blobs,
+                target_blob_bytes,
+                state_source.is_some(),
+            ),
             oversized_ids: Vec::new(),
             row: Vec::new(),
         };
@@ -211,6 +232,7 @@ impl<'a> Packer<'a> {
             packer.pages.finish(),
             packer.states.finish(),
             packer.oversized_ids,
+            state_source,
         ))
     }
 

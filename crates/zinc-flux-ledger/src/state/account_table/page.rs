@@ -59,9 +59,9 @@ impl Page {
         })
     }
 
-    /// Decodes the `encoding` that `blob` holds. `check_row` validates each row.
+    /// Decodes the `encoding` that `blob` holds, if that is given. `check_row` validates each row.
     pub fn decode(
-        blob: &Blob,
+        blob: Option<&Blob>,
         encoding: &[u8],
         mut check_row: impl FnMut(&[u8]) -> Result<RowTail, DecodeError>,
     ) -> Result<Self, DecodeError> {
@@ -86,7 +86,7 @@ impl Page {
             offsets: offsets.into(),
             rows: rows.into(),
             arrival_version: 0,
-            blob: blob.clone().into(),
+            blob: blob.cloned().map_or_else(OnceLock::new, OnceLock::from),
         };
         (page.list_rows()).try_for_each(|(_, row)| check_row(row).map(drop))?;
         Ok(page)

@@ -10,10 +10,10 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use triomphe::Arc;
-use zinc_flux_blob::{Blob, BlobError};
+use zinc_flux_blob::{Blob, BlobError, BlobId};
 
 use crate::state::sizes::{measure_entry, measure_state};
-use crate::{ApplicationState, StateEntry};
+use crate::{AccountId, ApplicationState, StateEntry, StateSource};
 
 static NO_ENTRIES: ApplicationState = BTreeMap::new();
 
@@ -24,26 +24,60 @@ pub(super) struct Extent {
     pub range: Range<usize>,
 }
 
+impl Extent {
+    fn read_entries(&self) -> Result<ApplicationState, BlobError> {
+        let Self { blob, range } = self;
+        postcard::from_bytes(&blob.read_range(range.clone())?).map_err(|error| BlobError {
+            id: blob.get_id(),
+            cause: format!("bytes {range:?} are not an account's state: {error}"),
+        })
+    }
+}
+
+/// Where unloaded entries are read.
+#[derive(Clone)]
+pub(super) enum StateOrigin {
+    Extent(Extent),
+    /// The committed state of this account, which includes the later writes.
+    Source(SharedSource, AccountId),
+}
+
+type SharedSource = std::sync::Arc<dyn StateSource>;
+
+/// Returns the entries of each of `accounts`.
+fn read_source(
+    source: &SharedSource,
+    accounts: &[AccountId],
+) -> Result<impl Iterator<Item = ApplicationState> + use<>, BlobError> {
+    let states = source.read_states(accounts).map_err(|cause| BlobError {
+        id: BlobId::from_contents(&[]),
+        cause,
+    })?;
+    assert_eq!(states.len(), accounts.len(), "the state count of a source");
+    Ok(states.into_iter().map(ApplicationState::from))
+}
+
 /// The stored entries, and the later writes that did not load them. `None` removes an entry.
 #[derive(Clone)]
 struct StoredEntries {
-    extent: Extent,
+    origin: StateOrigin,
     writes: BTreeMap<String, Option<StateEntry>>,
 }
 
 impl StoredEntries {
     fn read_entries(&self) -> Result<ApplicationState, BlobError> {
-        let Extent { blob, range } = &self.extent;
-        let encoding = blob.read_range(range.clone())?;
-        let mut entries: ApplicationState =
-            postcard::from_bytes(&encoding).map_err(|error| BlobError {
-                id: blob.get_id(),
-                cause: format!("bytes {range:?} are not an account's state: {error}"),
-            })?;
-        for (key, entry) in &self.writes {
-            replace_entry(&mut entries, key.clone(), entry.clone());
+        match &self.origin {
+            StateOrigin::Extent(extent) => {
+                let mut entries = extent.read_entries()?;
+                for (key, entry) in &self.writes {
+                    replace_entry(&mut entries, key.clone(), entry.clone());
+                }
+                Ok(entries)
+            }
+            StateOrigin::Source(source, account) => {
+                Ok(read_source(source, &[*account])?.next().unwrap_or_default())
+            }
         }
-        Ok(entries)
     }
 }
 
@@ -90,17 +124,17 @@ impl Clone for SharedState {
 
 /// The entries of an account. It dereferences to an [`ApplicationState`], and clones share the entries.
 ///
-/// The entries of an idle account may be on disk. Dereferencing them then waits for one read, and
+/// The entries of an idle account may be on disk, or on a storage node. Dereferencing them then waits for one read, and
 /// panics if that fails. [`is_loaded`](Self::is_loaded) and [`load`](Self::load) avoid both.
 #[derive(Clone, Default)]
 pub struct AccountState(Option<Arc<SharedState>>);
 
 impl AccountState {
-    pub(super) fn from_extent(extent: Extent, byte_count: usize) -> Self {
+    pub(super) fn from_origin(origin: StateOrigin, byte_count: usize) -> Self {
         let writes = BTreeMap::new();
         Self(Some(Arc::new(SharedState {
             entries: OnceLock::new(),
-            stored: Mutex::new(Some(StoredEntries { extent, writes })),
+            stored: Mutex::new(Some(StoredEntries { origin, writes })),
             byte_count: Some(byte_count),
         })))
     }
@@ -121,6 +155,32 @@ impl AccountState {
         }
         let entries = shared.read_entries()?;
         Ok(shared.entries.get_or_init(|| entries))
+    }
+
+    /// Loads those of `states` that a remote host reads from storage, with one read per region. It ignores
+    /// errors, which a later [`load`](Self::load) reports.
+    pub fn prefetch_states<'a>(states: impl IntoIterator<Item = &'a Self>) {
+        let mut reads = Vec::<(SharedSource, Vec<AccountId>, Vec<&SharedState>)>::new();
+        for state in states.into_iter().filter(|state| !state.is_loaded()) {
+            let (Some(StateOrigin::Source(source, account)), Some(shared)) =
+                (state.get_origin(), state.0.as_deref())
+            else {
+                continue;
+            };
+            match (reads.iter_mut()).find(|read| SharedSource::ptr_eq(&read.0, &source)) {
+                Some((_, accounts, states)) => {
+                    accounts.push(account);
+                    states.push(shared);
+                }
+                None => reads.push((source, vec![account], vec![shared])),
+            }
+        }
+        for (source, accounts, states) in reads {
+            let results = read_source(&source, &accounts).into_iter().flatten();
+            for (shared, entries) in states.into_iter().zip(results) {
+                shared.entries.get_or_init(|| entries);
+            }
+        }
     }
 
     /// Like [`load`](Self::load), but returns a state whose memory no earlier clone retains.
@@ -157,7 +217,8 @@ impl AccountState {
         let added_bytes = entry.as_ref().map_or(0, measure_bytes);
         let previous = replace_entry(self, key, entry);
         let removed_bytes = previous.as_ref().map_or(0, measure_bytes);
-        self.set_byte_count(byte_count + added_bytes - removed_bytes);
+        // A host that has lost its lease may have loaded a later state. None of its records commits.
+        self.set_byte_count((byte_count + added_bytes).saturating_sub(removed_bytes));
         previous
     }
 
@@ -202,18 +263,26 @@ impl AccountState {
         }
     }
 
-    /// Returns the extent that holds exactly these entries, if there is one.
-    pub(super) fn get_extent(&self) -> Option<Extent> {
+    /// Returns the origin of exactly these entries, if there is one.
+    fn get_origin(&self) -> Option<StateOrigin> {
         let stored = self.0.as_ref()?.lock_stored();
         let stored = stored.as_ref().filter(|stored| stored.writes.is_empty())?;
-        Some(stored.extent.clone())
+        Some(stored.origin.clone())
+    }
+
+    /// Returns the extent that holds exactly these entries, if there is one.
+    pub(super) fn get_extent(&self) -> Option<Extent> {
+        match self.get_origin()? {
+            StateOrigin::Extent(extent) => Some(extent),
+            StateOrigin::Source(..) => None,
+        }
     }
 
     /// Records in every clone that `extent` holds these entries.
     pub(super) fn set_extent(&self, extent: Extent) {
         if let Some(shared) = &self.0 {
-            let writes = BTreeMap::new();
-            *shared.lock_stored() = Some(StoredEntries { extent, writes });
+            let (origin, writes) = (StateOrigin::Extent(extent), BTreeMap::new());
+            *shared.lock_stored() = Some(StoredEntries { origin, writes });
         }
     }
 
@@ -229,7 +298,7 @@ impl AccountState {
 
     /// Returns the approximate memory of the entries, or of the writes that stand in for them.
     pub(crate) fn estimate_memory(&self) -> usize {
-        match self.is_loaded() || self.get_extent().is_none() {
+        match self.is_loaded() || self.get_origin().is_none() {
             true => self.estimate_loaded_memory(),
             false => size_of::<SharedState>(),
         }

@@ -315,8 +315,9 @@ impl HostedWorld {
     fn exchange_deliveries(&mut self, index: usize) {
         self.regions[index].apply_backlog();
         for stream in Vec::from_iter(self.regions[index].state.list_delivery_streams()) {
-            let mut batch = (self.regions[index].state.build_delivery_batch(stream, 0))
-                .expect("the stream has a delivery");
+            let Some(mut batch) = self.regions[index].state.build_delivery_batch(stream, 0) else {
+                continue;
+            };
             batch.attach_tags();
             let receiver_index = stream.to_region.0 as usize;
             let receiver = &mut self.regions[receiver_index];
