@@ -29,6 +29,8 @@ pub struct Shape {
     pub active_fractions: &'static [f64],
     pub physics: Physics,
     pub config: LedgerConfig,
+    /// Whether the leaders run as on remote hosts, so that their input is forwarded and their records validated.
+    pub is_hosted: bool,
 }
 
 /// Sums over all measured ticks.
@@ -43,8 +45,9 @@ pub struct Totals {
 }
 
 /// The last is the physics and its writes on a plain array, which the total omits.
-pub const PHASE_NAMES: [&str; 8] = [
-    "credit", "interior", "send", "seal", "apply x3", "transmit", "receive", "plain",
+pub const PHASE_NAMES: [&str; 10] = [
+    "credit", "interior", "send", "seal", "apply x3", "transmit", "receive", "forward", "validate",
+    "plain",
 ];
 
 #[derive(Clone, Copy)]
@@ -56,6 +59,8 @@ enum Phase {
     Apply,
     Transmit,
     Receive,
+    Forward,
+    Validate,
     Plain,
 }
 
@@ -64,6 +69,16 @@ pub struct Region {
     pub leader: Option<Box<RegionLeader>>,
     pub exchange: LinkExchange,
     plain_columns: Vec<Vec<u64>>,
+    lease: Option<Box<HostLease>>,
+}
+
+/// What a remote host and its storage leader add to a region.
+struct HostLease {
+    inbox: LinkInbox,
+    validator: RecordValidator,
+    values: ForwardedValues,
+    /// What the host sends with its latest record.
+    attachment: (InputTags, Option<TickReport>),
 }
 
 pub struct Cluster {
@@ -151,7 +166,14 @@ impl Shape {
         };
         let plain_columns = contents.columns.clone();
         let state = RegionState::new(&definition, contents).unwrap();
+        let lease = self.is_hosted.then(|| HostLease {
+            inbox: LinkInbox::new(&state),
+            validator: RecordValidator::new(&state, self.config),
+            values: ForwardedValues::default(),
+            attachment: Default::default(),
+        });
         Region {
+            lease: lease.map(Box::new),
             plain_columns,
             leader: Some(Box::new(RegionLeader::new(&state, self.config))),
             exchange: LinkExchange::new(&state, self.config, 1),
@@ -234,6 +256,15 @@ impl Cluster {
         let records: Vec<Bytes> = (0..self.regions.len())
             .map(|index| self.run_tick(index))
             .collect();
+        for (region, record) in self.regions.iter_mut().zip(&records) {
+            if let Some(lease) = &mut region.lease {
+                let (tags, report) = std::mem::take(&mut lease.attachment);
+                let result =
+                    (lease.validator).validate_record(record, &tags, report, &lease.values);
+                (region.exchange).push_tick_output(self.now, result.unwrap().tick_output.unwrap());
+            }
+        }
+        self.end_phase(Phase::Validate);
         for replica in [2, 1] {
             for (index, record) in records.iter().enumerate() {
                 self.apply_record(index, replica, record);
@@ -267,6 +298,14 @@ impl Cluster {
             start = end;
         }
         self.end_phase(Phase::Receive);
+        for region in &mut self.regions {
+            if let Some(lease) = &mut region.lease
+                && let Some(input) = region.exchange.drain_input(&mut lease.values)
+            {
+                lease.inbox.merge_input(input).unwrap();
+            }
+        }
+        self.end_phase(Phase::Forward);
         self.totals.frame_bytes += self.frame_bytes.len();
     }
 
@@ -309,11 +348,8 @@ impl Cluster {
         let shape = self.shape;
         let quantities = (0..shape.quantity_count as u16).map(QuantityId);
         let region = &mut self.regions[index];
-        let mut tick = OpenTick::begin(
-            region.leader.take().unwrap(),
-            &mut region.exchange,
-            self.now,
-        );
+        let inbox = (region.lease.as_mut()).map_or(&mut *region.exchange, |lease| &mut lease.inbox);
+        let mut tick = OpenTick::begin(region.leader.take().unwrap(), inbox, self.now);
         self.end_phase(Phase::Credit);
         for quantity in quantities.clone() {
             let fluxes = draw_slice(
@@ -350,8 +386,15 @@ impl Cluster {
             }
         }
         self.end_phase(Phase::Send);
-        let (leader, record) = tick.seal().finish(&mut self.regions[index].exchange);
-        self.regions[index].leader = Some(leader);
+        let ((mut leader, record, output), region) =
+            (tick.seal().into_parts(), &mut self.regions[index]);
+        match &mut region.lease {
+            Some(lease) => {
+                lease.attachment = (leader.take_input_tags(), Some(output.into_report()))
+            }
+            None => region.exchange.push_tick_output(self.now, output),
+        }
+        region.leader = Some(leader);
         self.end_phase(Phase::Seal);
         self.totals.tick_count += 1;
         self.totals.record_bytes += record.len();

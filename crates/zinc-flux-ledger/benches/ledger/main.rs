@@ -25,10 +25,11 @@ fn define_zirconia() -> Shape {
         ],
         physics: Physics::Scatter(0.12),
         config: LedgerConfig::default(),
+        is_hosted: false,
     }
 }
 
-fn list_shapes() -> [(&'static str, Shape); 13] {
+fn list_shapes() -> [(&'static str, Shape); 15] {
     let base = define_zirconia();
     let every_tick = LedgerConfig {
         field_checkpoint_interval: Duration::ZERO,
@@ -48,6 +49,20 @@ fn list_shapes() -> [(&'static str, Shape); 13] {
     };
     [
         ("zirconia", base),
+        (
+            "hosted",
+            Shape {
+                is_hosted: true,
+                ..base
+            },
+        ),
+        (
+            "hosted_wide",
+            Shape {
+                is_hosted: true,
+                ..wide
+            },
+        ),
         (
             "every_tick",
             Shape {
