@@ -18,7 +18,7 @@ fn accepts_correct_records_with_the_output_of_their_leader() {
         run_hosted_world(seed, &mut event_counts);
     }
     println!("{event_counts:?}");
-    assert_eq!(event_counts.len(), 8, "{event_counts:?}");
+    assert_eq!(event_counts.len(), 9, "{event_counts:?}");
     assert!(
         event_counts.values().all(|&count| count > 0),
         "{event_counts:?}"

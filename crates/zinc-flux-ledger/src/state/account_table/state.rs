@@ -44,17 +44,25 @@ pub(super) enum StateOrigin {
 
 type SharedSource = std::sync::Arc<dyn StateSource>;
 
-/// Returns the entries of each of `accounts`.
+/// Returns the entries of each of `accounts`, which must have its `byte_count`. They differ if the host has
+/// lost its lease, or if a later write of the host has committed.
 fn read_source(
     source: &SharedSource,
-    accounts: &[AccountId],
-) -> Result<impl Iterator<Item = ApplicationState> + use<>, BlobError> {
-    let states = source.read_states(accounts).map_err(|cause| BlobError {
-        id: BlobId::from_contents(&[]),
-        cause,
-    })?;
-    assert_eq!(states.len(), accounts.len(), "the state count of a source");
-    Ok(states.into_iter().map(ApplicationState::from))
+    accounts: &[(AccountId, Option<usize>)],
+) -> Vec<Result<ApplicationState, BlobError>> {
+    let states = source.read_states(&Vec::from_iter(accounts.iter().map(|account| account.0)));
+    let mut states = states.map(Vec::into_iter);
+    let results = accounts.iter().map(|&(account, byte_count)| {
+        let state = states.as_mut().map(Iterator::next);
+        let cause = match state {
+            Ok(Some(state)) if Some(state.measure_bytes()) == byte_count => return Ok(state.into()),
+            Ok(_) => format!("storage has another state of account {account}"),
+            Err(cause) => format!("account {account}: {cause}"),
+        };
+        let id = BlobId::from_contents(&[]);
+        Err(BlobError { id, cause })
+    });
+    results.collect()
 }
 
 /// The stored entries, and the later writes that did not load them. `None` removes an entry.
@@ -65,7 +73,7 @@ struct StoredEntries {
 }
 
 impl StoredEntries {
-    fn read_entries(&self) -> Result<ApplicationState, BlobError> {
+    fn read_entries(&self, byte_count: Option<usize>) -> Result<ApplicationState, BlobError> {
         match &self.origin {
             StateOrigin::Extent(extent) => {
                 let mut entries = extent.read_entries()?;
@@ -75,7 +83,7 @@ impl StoredEntries {
                 Ok(entries)
             }
             StateOrigin::Source(source, account) => {
-                Ok(read_source(source, &[*account])?.next().unwrap_or_default())
+                read_source(source, &[(*account, byte_count)]).swap_remove(0)
             }
         }
     }
@@ -108,7 +116,7 @@ impl SharedState {
     fn read_entries(&self) -> Result<ApplicationState, BlobError> {
         // The clone releases the mutex before the read.
         let stored = self.lock_stored().clone();
-        stored.expect("unloaded entries are stored").read_entries()
+        (stored.expect("unloaded entries are stored")).read_entries(self.byte_count)
     }
 }
 
@@ -160,13 +168,14 @@ impl AccountState {
     /// Loads those of `states` that a remote host reads from storage, with one read per region. It ignores
     /// errors, which a later [`load`](Self::load) reports.
     pub fn prefetch_states<'a>(states: impl IntoIterator<Item = &'a Self>) {
-        let mut reads = Vec::<(SharedSource, Vec<AccountId>, Vec<&SharedState>)>::new();
+        let mut reads = Vec::<(SharedSource, Vec<_>, Vec<&SharedState>)>::new();
         for state in states.into_iter().filter(|state| !state.is_loaded()) {
             let (Some(StateOrigin::Source(source, account)), Some(shared)) =
                 (state.get_origin(), state.0.as_deref())
             else {
                 continue;
             };
+            let account = (account, shared.byte_count);
             match (reads.iter_mut()).find(|read| SharedSource::ptr_eq(&read.0, &source)) {
                 Some((_, accounts, states)) => {
                     accounts.push(account);
@@ -176,9 +185,8 @@ impl AccountState {
             }
         }
         for (source, accounts, states) in reads {
-            let results = read_source(&source, &accounts).into_iter().flatten();
-            for (shared, entries) in states.into_iter().zip(results) {
-                shared.entries.get_or_init(|| entries);
+            for (shared, result) in states.into_iter().zip(read_source(&source, &accounts)) {
+                _ = result.map(|entries| shared.entries.set(entries));
             }
         }
     }
@@ -217,8 +225,7 @@ impl AccountState {
         let added_bytes = entry.as_ref().map_or(0, measure_bytes);
         let previous = replace_entry(self, key, entry);
         let removed_bytes = previous.as_ref().map_or(0, measure_bytes);
-        // A host that has lost its lease may have loaded a later state. None of its records commits.
-        self.set_byte_count((byte_count + added_bytes).saturating_sub(removed_bytes));
+        self.set_byte_count(byte_count + added_bytes - removed_bytes);
         previous
     }
 

@@ -3,6 +3,7 @@
 //! Invariant checked: the validator accepts every correct record, with the leader's output. After any
 //! accepted record, followers and later leaders run, all escrow drains, and every audit balances.
 
+mod paging;
 mod region;
 mod script;
 
@@ -22,6 +23,8 @@ use super::{apply_edits, select_sample};
 const STEP_COUNT: usize = 400;
 /// The number of steps after a corrupt record.
 const LATER_STEP_COUNT: usize = 60;
+/// From this seed on, hosts evict accounts and read their states from storage.
+const FIRST_PAGING_SEED: u64 = 100;
 
 /// A correct record of one run, with what its validation needs.
 pub struct RecordSample {
@@ -107,8 +110,14 @@ struct HostedWorld {
 
 impl HostedWorld {
     fn new(seed: u64) -> Self {
-        let create_region =
-            |id| HostedRegion::new(script::build_state(id), build_config(seed), Duration::ZERO);
+        let create_region = |id| {
+            HostedRegion::new(
+                script::build_state(id),
+                build_config(seed),
+                seed >= FIRST_PAGING_SEED,
+                Duration::ZERO,
+            )
+        };
         Self {
             regions: (0..REGION_COUNT as u32).map(create_region).collect(),
             random: Rng::with_seed(seed),
@@ -133,7 +142,7 @@ impl HostedWorld {
         let index = [0, 0, 1, 1, 2][self.random.usize(..5)];
         let unix_time_ms = UNIX_TIME_MS + self.now.as_millis() as u64;
         (self.regions[index].get_leader()).set_time(self.now, unix_time_ms);
-        match self.random.u8(..100) {
+        match self.random.u8(..110) {
             0..14 => self.run_tick(index, script::run_physics),
             14..16 => {
                 let region = &mut self.regions[index];
@@ -156,6 +165,11 @@ impl HostedWorld {
             94 | 95 => self.begin_cut(index),
             96 => self.update_configuration(index),
             97 => self.replace_host(index),
+            98..101 => self.regions[index].evict_stored_accounts(),
+            101..108 => {
+                let account_count = self.regions[index].evict_host_accounts();
+                self.count_event("eviction on a host", account_count > 0);
+            }
             // The records that a corrupt host retains differ from the accepted ones.
             _ if self.corrupt_region == Some(index) => {}
             _ => self.regions[index].replace_storage_leader(self.now),
@@ -225,6 +239,18 @@ impl HostedWorld {
         assert_eq!(result.tick_output, output, "seed {seed}, record {number}");
         // A write that was rolled back keeps only the leader from deferring.
         assert!(deferrable_record.is_none() || result.deferrable_record == deferrable_record);
+        if self.samples.is_some() {
+            let state = region.build_accepted_state();
+            let pager = region.get_leader().get_account_pager();
+            let [accounts, expected] =
+                [pager.get_table(), state.get_accounts()].map(|table| {
+                    // A copy leaves the table's own states unloaded.
+                    Vec::from_iter(table.scan(..).map(|(id, account)| {
+                        (id, account.balances.clone(), account.state.load_copy())
+                    }))
+                });
+            assert_eq!(accounts, expected, "seed {seed}, record {number}");
+        }
         self.count_event("deferrable record", deferrable_record.is_some());
         self.count_event("tick", output.is_some());
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::*;
 
+use super::paging::{CommittedAccounts, evict_accounts, pack_accounts};
 use super::script::{ACCOUNT_COUNT, REGION_COUNT, UNIX_TIME_MS};
 
 /// What a host sends for one record.
@@ -30,19 +31,40 @@ pub(super) struct HostedRegion {
     pub leader: Option<Box<RegionLeader>>,
     pub inbox: LinkInbox,
     config: LedgerConfig,
+    /// `None` if the host holds every state, so that a corrupt one cannot fail to load any.
+    committed_accounts: Option<Arc<CommittedAccounts>>,
+    /// The host's latest packed pages, and the number of uncommitted records that they reflect.
+    host_pages: Option<(Arc<PackedAccounts>, usize)>,
 }
 
 impl HostedRegion {
     /// Grants a new lease on the committed `state`.
-    pub fn new(mut state: RegionState, config: LedgerConfig, now: Duration) -> Self {
+    pub fn new(
+        mut state: RegionState,
+        config: LedgerConfig,
+        reads_states: bool,
+        now: Duration,
+    ) -> Self {
         let (index, holder) = (
             state.get_applied_index() + 1,
             HostId(now.as_millis() as u64),
         );
         let grant = state.encode_lease_record(Some(holder));
         state.apply_record(index, &grant).expect("a grant is valid");
-        let host_state = RegionState::decode_snapshot(&state.encode_snapshot())
-            .expect("accepted records leave a valid snapshot");
+        state.get_account_pager().set_packing_threshold(64);
+        let committed_accounts =
+            reads_states.then(|| Arc::new(CommittedAccounts(state.get_accounts().clone().into())));
+        let host_state = match committed_accounts.clone() {
+            Some(source) => {
+                let snapshot = state.capture_host_snapshot();
+                let packed = snapshot
+                    .encode_with_blobs()
+                    .and_then(|snapshot| snapshot.pack());
+                RegionState::decode_host_snapshot(packed.expect("the blobs are in memory"), source)
+            }
+            None => RegionState::decode_snapshot(&state.encode_snapshot()),
+        };
+        let host_state = host_state.expect("accepted records leave a valid snapshot");
         let (epoch, sequence) = (index, 0);
         assert_eq!(
             host_state.get_lease(),
@@ -74,6 +96,8 @@ impl HostedRegion {
             values,
             state,
             config,
+            committed_accounts,
+            host_pages: None,
         }
     }
 
@@ -84,7 +108,12 @@ impl HostedRegion {
     /// Commits the accepted records, and gives the region to another host.
     pub fn replace_host(&mut self, now: Duration) {
         self.commit_records();
-        *self = Self::new(self.state.clone(), self.config, now);
+        *self = Self::new(
+            self.state.clone(),
+            self.config,
+            self.committed_accounts.is_some(),
+            now,
+        );
     }
 
     /// Elects a storage leader that lacks the uncommitted records, and lets the host resend them.
@@ -153,6 +182,9 @@ impl HostedRegion {
             return;
         };
         self.backlog.push(append.record);
+        if let Some((_, record_count)) = &mut self.host_pages {
+            *record_count = record_count.saturating_sub(1);
+        }
         let index = self.state.get_applied_index() + self.backlog.len() as u64;
         match deferrable_record {
             Some(record) => (self.exchange).commit_deferred_record(&self.state, index, record),
@@ -171,6 +203,34 @@ impl HostedRegion {
         for record in self.backlog.drain(..) {
             apply_record(&mut self.state, &record);
         }
+        if let Some(accounts) = &self.committed_accounts {
+            *accounts.0.lock().expect("no holder of the lock panics") =
+                self.state.get_accounts().clone();
+        }
+    }
+
+    /// Evicts the accounts of the committed state and of the validator.
+    pub fn evict_stored_accounts(&mut self) {
+        let accounts = pack_accounts(self.state.get_account_pager());
+        evict_accounts(self.state.get_account_pager(), &accounts);
+        evict_accounts(self.validator.get_account_pager(), &accounts);
+    }
+
+    /// Packs the host's accounts, and evicts them once their records have committed. Returns their number.
+    pub fn evict_host_accounts(&mut self) -> usize {
+        if self.committed_accounts.is_none() {
+            return 0;
+        }
+        let leader = self.leader.as_mut().expect("no tick is open");
+        let record_count = self.uncommitted.len();
+        (self.host_pages)
+            .get_or_insert_with(|| (pack_accounts(leader.get_account_pager()), record_count));
+        let pages = self
+            .host_pages
+            .take_if(|(_, record_count)| *record_count == 0);
+        pages.map_or(0, |(accounts, _)| {
+            evict_accounts(leader.get_account_pager(), &accounts)
+        })
     }
 }
 
