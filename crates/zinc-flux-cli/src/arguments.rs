@@ -1,5 +1,7 @@
 //! The command line. Doc comments in this file are the text of `--help`.
 
+mod archive;
+
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,6 +13,8 @@ use zinc_flux_api::Scope;
 
 pub const DEFAULT_PEER_PORT: u16 = 7400;
 pub const DEFAULT_HTTP_PORT: u16 = 7401;
+pub use self::archive::*;
+
 const DEFAULT_DATA_DIRECTORY: &str = "zinc-flux-data";
 const DEFAULT_CLUSTER_FILE: &str = "zinc-flux-data/cluster.json";
 
@@ -53,13 +57,13 @@ pub enum Command {
     },
     /// Write the whole world as an import file, for `init --import` or `up --import`
     Export(ExportArguments),
-    /// Start a new world from a backup, on running nodes that have no world
-    Restore {
-        /// The backup file to read
-        file: PathBuf,
-        #[command(flatten)]
-        creation: CreationArguments,
-    },
+    /// Archive the world continuously, and list an archive
+    #[command(subcommand)]
+    Archive(ArchiveCommand),
+    /// Print every change of one account, from an archive
+    History(HistoryArguments),
+    /// Start a new world from a backup or an archive, on running nodes that have no world
+    Restore(RestoreArguments),
     /// Freeze a world that has lost a quorum, and save what its nodes hold for `restore`
     Salvage(SalvageArguments),
     /// Run, add, drain and remove nodes

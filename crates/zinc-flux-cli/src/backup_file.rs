@@ -133,10 +133,7 @@ impl BackupWriter {
 
     /// Verifies the backup and syncs it under its temporary name.
     pub fn finish_backup(mut self) -> Result<AtomicFile> {
-        // A quantity may have been added after the cut, and after the removal of one of its regions.
-        let topology = self.verifier.build_topology(&self.header)?;
-        (topology.validate(self.header.definition.quantities.len()))
-            .context("the cut has no room for a later quantity; run the command again")?;
+        self.verifier.verify_for_restore(&self.header)?;
         self.file.write_bytes(&self.hasher.finalize())?;
         self.file.sync_file()?;
         Ok(self.file)
@@ -159,8 +156,8 @@ pub struct Backup {
     pub topology: WorldTopology,
     /// The latest format of the regions, and at least `FORMAT_VERSION`.
     pub format_version: u8,
-    /// The SHA-256 of the whole file.
-    pub file_digest: [u8; DIGEST_BYTES],
+    /// Identifies the contents.
+    pub checksum: u64,
     pub file: BlobFile,
     pub sections: BTreeMap<RegionId, Range<u64>>,
 }
@@ -195,13 +192,30 @@ impl Backup {
             hasher.clone().finalize()[..] == digest,
             "the SHA-256 checksum does not match; the file is truncated or corrupt"
         );
-        let section = find_section(&file, &mut offset, end_offset)?;
-        let header_bytes = file.read_bytes(section.start, section.end - section.start)?;
+        let header_section = find_section(&file, &mut offset, end_offset)?;
+        let mut snapshot_sections = Vec::new();
+        while offset < end_offset {
+            snapshot_sections.push(find_section(&file, &mut offset, end_offset)?);
+        }
+        let checksum = (&hasher.chain_update(digest).finalize()[..]).get_u64();
+        Self::verify_sections(file, header_section, snapshot_sections, checksum)
+    }
+
+    /// Verifies a header and packed snapshots in `file`, whose bytes are known to be intact.
+    pub fn verify_sections(
+        file: BlobFile,
+        header_section: Range<u64>,
+        snapshot_sections: Vec<Range<u64>>,
+        checksum: u64,
+    ) -> Result<Self> {
+        let header_bytes = file.read_bytes(
+            header_section.start,
+            header_section.end - header_section.start,
+        )?;
         let header: BackupHeader = serde_json::from_slice(&header_bytes).context("header")?;
         let (mut sections, mut verifier) = (BTreeMap::new(), CutVerifier::default());
         let mut format_version = zinc_flux::FORMAT_VERSION;
-        while offset < end_offset {
-            let section = find_section(&file, &mut offset, end_offset)?;
+        for section in snapshot_sections {
             let snapshot = file.read_snapshot(section.clone())?;
             sections.insert(verifier.add_snapshot(&snapshot)?, section);
             format_version = format_version.max(snapshot.data[0]);
@@ -210,7 +224,7 @@ impl Backup {
             topology: verifier.build_topology(&header)?,
             header,
             format_version,
-            file_digest: hasher.chain_update(digest).finalize().into(),
+            checksum,
             file,
             sections,
         })
@@ -229,8 +243,26 @@ fn find_section(file: &BlobFile, offset: &mut u64, end_offset: u64) -> Result<Ra
     Ok(start..*offset)
 }
 
+/// What the verification of a cut needs of one region.
+pub struct RegionSummary {
+    report: CutReport,
+    outline: RegionOutline,
+    pub history_sequence: u64,
+}
+
+impl RegionSummary {
+    pub fn decode(snapshot: &Snapshot) -> Result<Self> {
+        let state = RegionState::decode_cut_with_blobs(snapshot)?;
+        Ok(Self {
+            report: state.build_cut_report(),
+            outline: state.get_outline(),
+            history_sequence: state.get_history_sequence(),
+        })
+    }
+}
+
 #[derive(Default)]
-struct CutVerifier {
+pub struct CutVerifier {
     reports: Vec<Option<CutReport>>,
     outlines: Vec<RegionOutline>,
 }
@@ -238,11 +270,26 @@ struct CutVerifier {
 impl CutVerifier {
     /// Decodes the next snapshot, and returns its region.
     fn add_snapshot(&mut self, snapshot: &Snapshot) -> Result<RegionId> {
-        let state = RegionState::decode_cut_with_blobs(snapshot)
+        let summary = RegionSummary::decode(snapshot)
             .with_context(|| format!("snapshot {}", self.reports.len()))?;
-        self.reports.push(Some(state.build_cut_report()));
-        self.outlines.push(state.get_outline());
-        Ok(state.get_id())
+        let region = summary.report.region;
+        self.add_summary(summary);
+        Ok(region)
+    }
+
+    /// Adds the next region.
+    pub fn add_summary(&mut self, summary: RegionSummary) {
+        self.reports.push(Some(summary.report));
+        self.outlines.push(summary.outline);
+    }
+
+    /// Fails unless a restore would accept `header` with these regions.
+    pub fn verify_for_restore(&self, header: &BackupHeader) -> Result<()> {
+        // A quantity may have been added after the cut, and after the removal of one of its regions.
+        (self
+            .build_topology(header)?
+            .validate(header.definition.quantities.len()))
+        .context("the cut has no room for a later quantity; run the command again")
     }
 
     /// Checks `header` and audits the snapshots. Returns the topology of the restored world.

@@ -62,7 +62,7 @@ impl BlobFile {
         Self::from_file(file.context("cannot create a temporary file")?)
     }
 
-    fn from_file(file: File) -> Result<Self> {
+    pub fn from_file(file: File) -> Result<Self> {
         Ok(Self {
             size_bytes: Arc::new(file.metadata()?.len().into()),
             file: file.into(),

@@ -9,6 +9,7 @@ use bytes::Buf;
 use sha2::{Digest, Sha256};
 use zinc_flux::world::{WorldDefinition, WorldTopology};
 use zinc_flux::{RegionId, RegionState};
+use zinc_flux_api::InheritedToken;
 use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
 use crate::arguments::WorldArguments;
@@ -28,6 +29,8 @@ pub struct WorldSource {
     contents: Contents,
     /// Identifies the input, so that an interrupted creation cannot resume with another one.
     pub checksum: u64,
+    /// The tokens of an archived cut.
+    pub tokens: Option<Vec<InheritedToken>>,
 }
 
 impl WorldSource {
@@ -51,6 +54,7 @@ impl WorldSource {
                 Ok(Self {
                     contents: Contents::Imported(world.into()),
                     checksum: (hash_thread.join()).unwrap_or_else(|panic| resume_unwind(panic))?,
+                    tokens: None,
                 })
             }),
             (None, None) => Self::parse_world(BUILT_IN_WORLDS[0].1),
@@ -60,13 +64,17 @@ impl WorldSource {
     pub fn load_backup(path: &Path) -> Result<Self> {
         open_file("backup", path, |file| {
             let _progress = start_progress_bar("Verifying", None);
-            let backup = Backup::verify_file(file)?;
-            let checksum = (&backup.file_digest[..]).get_u64();
-            (backup.topology).validate(backup.header.definition.quantities.len())?;
-            Ok(Self {
-                checksum,
-                contents: Contents::Restored(backup.into()),
-            })
+            Self::from_backup(Backup::verify_file(file)?, None)
+        })
+    }
+
+    /// The world starts with `tokens`, or else with those of a salvage.
+    pub fn from_backup(backup: Backup, tokens: Option<Vec<InheritedToken>>) -> Result<Self> {
+        (backup.topology).validate(backup.header.definition.quantities.len())?;
+        Ok(Self {
+            checksum: backup.checksum,
+            contents: Contents::Restored(backup.into()),
+            tokens,
         })
     }
 
@@ -77,6 +85,7 @@ impl WorldSource {
         Ok(Self {
             contents: Contents::Generated(world.into()),
             checksum,
+            tokens: None,
         })
     }
 

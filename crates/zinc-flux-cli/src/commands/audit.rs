@@ -115,20 +115,8 @@ fn create_export_file(path: &Path, connection: &Connection) -> Result<AtomicFile
 async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
     let audit = take_cut(client, true).await?;
     require_balance(&audit)?;
-    // Read after the cut, the definition has every quantity that a snapshot can hold.
-    let definition = client.get_world_definition().await?;
-    let transfer_count = choose_transfer_count(&definition);
-    let world_id = client.get_world().await?.id;
-    let header = BackupHeader {
-        world_id,
-        epoch: audit.epoch,
-        unix_time_ms: audit.unix_time_ms,
-        definition,
-        topology_version: audit.topology_version.unwrap_or(0),
-        regions: audit.regions.clone(),
-        removed_regions: client.get_topology().await?.removed_regions,
-        succession: None,
-    };
+    let header = build_header(client, &audit).await?;
+    let transfer_count = choose_transfer_count(&header.definition);
     let (mut writer, directory) = (BackupWriter::create(path, header)?, get_directory(path)?);
     // The downloads continue while another thread verifies and writes a region.
     let (sender, snapshots) = std::sync::mpsc::sync_channel(1);
@@ -151,6 +139,20 @@ async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
     Ok(audit)
 }
 
+pub async fn build_header(client: &Client, audit: &Audit) -> Result<BackupHeader> {
+    Ok(BackupHeader {
+        // Read after the cut, the definition has every quantity that a snapshot can hold.
+        definition: client.get_world_definition().await?,
+        world_id: client.get_world().await?.id,
+        epoch: audit.epoch,
+        unix_time_ms: audit.unix_time_ms,
+        topology_version: audit.topology_version.unwrap_or(0),
+        regions: audit.regions.clone(),
+        removed_regions: client.get_topology().await?.removed_regions,
+        succession: None,
+    })
+}
+
 pub async fn take_cut(client: &Client, retains_state: bool) -> Result<Audit, ClientError> {
     let _spinner = start_progress_bar("Taking a cut", None);
     client.run_audit(retains_state).await
@@ -167,7 +169,7 @@ pub fn require_all_regions(audit: &Audit) -> Result<()> {
     .into())
 }
 
-fn require_balance(audit: &Audit) -> Result<()> {
+pub fn require_balance(audit: &Audit) -> Result<()> {
     if audit.verdict == AuditVerdict::Violation {
         let message = format!(
             "the audit failed with violation_count {}",

@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 use zinc_flux::RegionId;
 use zinc_flux::audit::audit_cut;
 use zinc_flux::world::WorldTopology;
-use zinc_flux_api::{RestorePlan, WorldPlan};
+use zinc_flux_api::{InheritedAccess, RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
@@ -103,6 +103,10 @@ pub async fn create_world(
             "the nodes have world ID {old_world_id}, which is that of the saved world, so its other nodes could join them; create nodes with a new world ID with `zinc-flux configure`"
         );
     }
+    let access = access.or(source.tokens.clone().map(|tokens| InheritedAccess {
+        tokens,
+        ..InheritedAccess::default()
+    }));
     require_format(client, source.get_format_version()).await?;
     let plan = WorldPlan {
         definition: source.get_definition().clone(),

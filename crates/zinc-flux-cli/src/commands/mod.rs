@@ -1,6 +1,7 @@
 //! One module per command or group of commands.
 
 mod account;
+mod archive;
 mod audit;
 mod configure;
 mod containers;
@@ -45,9 +46,15 @@ pub async fn run_command(command: Command) -> Result<()> {
             init::initialize_cluster(WorldSource::load(&arguments.source)?, &arguments.creation)
                 .await
         }
-        Command::Restore { file, creation } => {
-            init::initialize_cluster(WorldSource::load_backup(&file)?, &creation).await
+        Command::Restore(arguments) => {
+            let source = match (&arguments.location, &arguments.file) {
+                (Some(location), _) => archive::load_archived_cut(location, arguments.at).await?,
+                (None, file) => WorldSource::load_backup(file.as_ref().expect("clap requires it"))?,
+            };
+            init::initialize_cluster(source, &arguments.creation).await
         }
+        Command::Archive(command) => archive::run_archive_command(command).await,
+        Command::History(arguments) => archive::print_history(&arguments).await,
         Command::Salvage(arguments) => salvage::run_salvage(&arguments).await,
         Command::Status(arguments) => status::print_status(&arguments).await,
         Command::Audit(arguments) => audit::run_audit(&arguments).await,

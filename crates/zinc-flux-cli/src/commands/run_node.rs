@@ -111,7 +111,7 @@ fn handle_signals(mut signals: Signals, node: &NodeHandle) {
 
 /// The node logs while it holds its lock, so another thread writes the lines, and a full queue
 /// discards them. Dropping the result flushes the queue.
-fn install_logger(format: LogFormat) -> WorkerGuard {
+pub fn install_logger(format: LogFormat) -> WorkerGuard {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LOG_LINE_COUNT)
         .finish(stderr());

@@ -299,7 +299,7 @@ fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
         sections: world.region_indexes.keys().map(encode_region).collect(),
         file,
         format_version: zinc_flux::FORMAT_VERSION,
-        file_digest: Default::default(),
+        checksum: 0,
         topology: world.topology.clone(),
     };
     let mut text = Vec::new();

@@ -75,7 +75,7 @@ impl Workspace {
         self.directory.path().join(relative_path)
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary_path);
         command
             .args(arguments.split_whitespace())

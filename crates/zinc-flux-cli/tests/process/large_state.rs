@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::archive::Archive;
 use crate::harness::{Cluster, Workspace, build_source};
 
 const ACCOUNT_COUNT: u64 = 12_000;
@@ -153,4 +154,24 @@ fn a_salvage_holds_every_account_although_each_disk_has_a_damaged_blob() {
     (cluster.workspace).run_command("salvage --accept-data-loss --output world.backup");
     (cluster.workspace).run_command("export export.jsonl --backup world.backup");
     check_export(&cluster);
+}
+
+#[test]
+fn later_cuts_of_an_archive_add_little_and_restore_everything() {
+    let (cluster, archive) = (start_large_world(), Archive::new());
+    let archiver = archive.start_archiver(&cluster, "");
+    archive.wait_for_cut();
+    // A new archiver has no local copy of the chunks.
+    drop(archiver);
+    let archiver = archive.start_archiver(&cluster, "");
+    (cluster.connect_api()).apply_command(0, json!([build_source(8, "ore", 0, "wage")]));
+    let cut = archive.wait_for_cut();
+    let [size_bytes, added_bytes] =
+        ["size_bytes", "added_bytes"].map(|name| cut[name].as_u64().unwrap());
+    assert!(
+        size_bytes > ACCOUNT_COUNT * 1000 && added_bytes < size_bytes / 20,
+        "{cut}"
+    );
+    drop((archiver, cluster));
+    check_accounts(&archive.restore_world(""));
 }

@@ -1,5 +1,6 @@
 //! Tests of the `zinc-flux` binary as real processes, through its command line and HTTP API only.
 
+mod archive;
 mod commands;
 mod connection_limits;
 mod deployment;

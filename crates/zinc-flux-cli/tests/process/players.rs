@@ -82,19 +82,20 @@ impl Players {
         }
     }
 
-    /// Stops the players, and checks that the world gained one gold per acknowledged command.
-    pub fn stop_and_verify(mut self, cluster: &mut Cluster) {
+    /// Stops the players, and returns the number of their commands.
+    pub fn stop(mut self) -> u64 {
         self.wait_for_progress();
         self.state.is_stopping.store(true, SeqCst);
         self.threads
             .drain(..)
             .for_each(|thread| thread.join().unwrap());
-        let command_count: u64 = self
-            .state
-            .command_counts
-            .iter()
-            .map(|count| count.load(SeqCst))
-            .sum();
+        let command_counts = self.state.command_counts.iter();
+        command_counts.map(|count| count.load(SeqCst)).sum()
+    }
+
+    /// Stops the players, and checks that the world gained one gold per acknowledged command.
+    pub fn stop_and_verify(self, cluster: &mut Cluster) {
+        let command_count = self.stop();
         assert_eq!(
             parse_amount(&cluster.check_export()["sources"]["gold"]),
             command_count.into()

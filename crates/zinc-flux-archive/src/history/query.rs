@@ -1,0 +1,118 @@
+//! Finds the entries of one account.
+//!
+//! Invariant: the result holds the entries of exactly one manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zinc_flux_api::{Amount, Drift};
+
+use super::Entry;
+use super::run_reader::RunReader;
+use crate::location::is_not_found;
+use crate::{Location, Manifest, Run};
+
+const CONCURRENT_RUN_COUNT: usize = 32;
+const CONCURRENT_ROW_GROUP_COUNT: usize = 2;
+/// The cause of the entries that [`close_world`] adds.
+const WORLD_ENDED_CAUSE: &str = "world_ended";
+
+/// Returns the entries of `account` from `min_unix_time_ms` on, in order, and the manifest that lists them.
+pub async fn read_account_history(
+    location: &Location,
+    account: u64,
+    min_unix_time_ms: u64,
+) -> Result<(Vec<Entry>, Manifest)> {
+    let mut entries_by_path = BTreeMap::new();
+    let mut manifest = Manifest::load_existing(location).await?;
+    loop {
+        let paths = BTreeSet::from_iter(manifest.runs.iter().map(|run| &run.path));
+        entries_by_path.retain(|path, _| paths.contains(path));
+        let unread_runs = Vec::from_iter(manifest.runs.iter().filter(|run| {
+            run.max_unix_time_ms >= min_unix_time_ms && !entries_by_path.contains_key(&run.path)
+        }));
+        let results = stream::iter(unread_runs)
+            .map(async |run| (run.clone(), read_entries(location, run, account).await))
+            .buffer_unordered(CONCURRENT_RUN_COUNT);
+        let mut missing_run = None;
+        for (run, result) in results.collect::<Vec<_>>().await {
+            match result {
+                Err(error) if is_not_found(&error) => missing_run = Some((run, error)),
+                entries => _ = entries_by_path.insert(run.path, entries?),
+            }
+        }
+        let Some((run, error)) = missing_run else {
+            break;
+        };
+        manifest = Manifest::load_existing(location).await?;
+        // Unless a compaction has replaced the run, it is lost.
+        if manifest.runs.iter().any(|other| other.path == run.path) {
+            return Err(error);
+        }
+    }
+    let mut entries = Vec::from_iter(entries_by_path.into_values().flatten());
+    entries
+        .sort_unstable_by_key(|entry| (entry.world, entry.version, entry.sequence, entry.region));
+    let discarded_sequences = manifest.find_discarded_sequences();
+    let mut history = Vec::new();
+    for world_entries in entries.chunk_by_mut(|first, second| first.world == second.world) {
+        for entry in world_entries.iter_mut() {
+            let first_sequence = discarded_sequences.get(&(entry.world, entry.region));
+            entry.is_discarded = first_sequence.is_some_and(|&first| entry.sequence >= first);
+        }
+        let closing_entries = match world_entries[0].world < manifest.get_current_world() {
+            true => close_world(world_entries),
+            false => Vec::new(),
+        };
+        history.extend(
+            world_entries
+                .iter_mut()
+                .map(std::mem::take)
+                .chain(closing_entries),
+        );
+    }
+    history.retain(|entry| entry.unix_time_ms >= min_unix_time_ms);
+    Ok((history, manifest))
+}
+
+async fn read_entries(location: &Location, run: &Run, account: u64) -> Result<Vec<Entry>> {
+    let reader = RunReader::open(location, run).await?;
+    let indexes =
+        (0..reader.count_row_groups()).filter(|&index| reader.may_hold_account(index, account));
+    let mut blocks = stream::iter(indexes)
+        .map(|index| reader.read_block(index, Some(account)))
+        .buffered(CONCURRENT_ROW_GROUP_COUNT);
+    let mut entries = Vec::new();
+    while let Some(block) = blocks.try_next().await? {
+        for row in &block.rows {
+            entries.push(block.decode_entry(row)?);
+        }
+    }
+    Ok(entries)
+}
+
+/// Returns entries that debit an account's last balances in a world that has a successor. The
+/// successor opens with its own balances, so the amounts add up across worlds too.
+fn close_world(entries: &[Entry]) -> Vec<Entry> {
+    let last_entry = entries.last().expect("a chunk is not empty");
+    let balances = entries
+        .iter()
+        .filter_map(|entry| entry.quantity.as_ref().zip(entry.balance));
+    let balances = BTreeMap::from_iter(balances).into_iter();
+    let closing_entries =
+        balances
+            .filter(|(_, balance)| balance.0 != 0)
+            .map(|(quantity, balance)| Entry {
+                account: last_entry.account,
+                unix_time_ms: last_entry.unix_time_ms,
+                cause: WORLD_ENDED_CAUSE.to_owned(),
+                quantity: Some(quantity.clone()),
+                amount: Drift(-i128::from(balance.0)),
+                balance: Some(Amount(0)),
+                world: last_entry.world,
+                region: last_entry.region,
+                ..Entry::default()
+            });
+    closing_entries.collect()
+}

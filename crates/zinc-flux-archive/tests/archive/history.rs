@@ -1,0 +1,221 @@
+//! The contents, order, gaps and lineage of the history.
+
+use std::ops::RangeInclusive;
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use zinc_flux_archive::history::{BatchBuilder, compact_runs, read_account_history};
+use zinc_flux_archive::{LineageError, Location, Writer};
+use zinc_flux_ledger::{
+    AccountId, CommandKey, Counterparty, HistoryCause, HistoryEntry, OfferId, QuantityId,
+};
+
+use crate::samples::*;
+
+async fn archive_range(writer: &Writer, sequences: RangeInclusive<u64>) {
+    archive_entries(writer, &Vec::from_iter(sequences.map(generate_entry)))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn extreme_values_survive_a_compaction() {
+    let (location, _) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    let entry = HistoryEntry {
+        sequence: 1,
+        version: u64::MAX,
+        unix_time_ms: 86_400_001,
+        tick: 9,
+        account: AccountId(u64::MAX),
+        cause: HistoryCause::OfferPaid,
+        quantity: Some(QuantityId(0)),
+        amount: -i128::from(u64::MAX),
+        balance: u64::MAX,
+        counterparty: Counterparty::Account(AccountId(1 << 63)),
+        offer: Some(OfferId(0)),
+        reason: "quest",
+        entry_key: "sword",
+        key: Some(CommandKey(0xff << 120 | 1)),
+        caller: "shop",
+        memo: "a \"mémo\"\n",
+    };
+    let empty_entry = HistoryEntry {
+        sequence: 2,
+        account: entry.account,
+        ..HistoryEntry::default()
+    };
+    archive_entries(&writer, &[entry, empty_entry])
+        .await
+        .unwrap();
+    for sequence in 3..20 {
+        archive_range(&writer, sequence..=sequence).await;
+    }
+    assert!(compact_runs(&writer).await.unwrap());
+    let (entries, _) = read_account_history(&location, u64::MAX, 0).await.unwrap();
+    let max = u64::MAX.to_string();
+    let expected = json!([{
+        "account": max, "time": "1970-01-01T00:00:00.000Z", "cause": "move", "quantity": null,
+        "amount": "0", "balance": null, "counterparty_account": null, "counterparty_cell": null,
+        "counterparty_region": null, "reason": null, "memo": null, "caller": null, "command_key": null,
+        "offer": null, "entry_key": null, "world": 0, "region": 0, "sequence": 2, "version": 0,
+        "tick": 0, "is_discarded": false,
+    }, {
+        "account": max, "time": "1970-01-02T00:00:00.001Z", "cause": "offer_paid", "quantity": "gold",
+        "amount": format!("-{max}"), "balance": max, "counterparty_account": "9223372036854775808",
+        "counterparty_cell": null, "counterparty_region": null, "reason": "quest", "memo": entry.memo,
+        "caller": "shop", "command_key": "ff000000-0000-0000-0000-000000000001", "offer": "0",
+        "entry_key": "sword", "world": 0, "region": 0, "sequence": 1, "version": u64::MAX, "tick": 9,
+        "is_discarded": false,
+    }]);
+    assert_eq!(serde_json::to_value(&entries).unwrap(), expected);
+    assert_eq!(
+        read_account_history(&location, u64::MAX, 1)
+            .await
+            .unwrap()
+            .0,
+        entries[1..]
+    );
+}
+
+#[tokio::test]
+async fn account_that_spans_row_groups_and_runs_is_read_in_order() {
+    let (location, store) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    for first_sequence in (1..400_000).step_by(10_000) {
+        let entries = (first_sequence..first_sequence + 10_000).map(|sequence| HistoryEntry {
+            unix_time_ms: 0,
+            ..generate_entry(sequence)
+        });
+        archive_entries(&writer, &Vec::from_iter(entries))
+            .await
+            .unwrap();
+        while compact_runs(&writer).await.unwrap() {}
+    }
+    assert_eq!(list_paths(&store, "runs").await.len(), 7);
+    for account in 0..ACCOUNT_COUNT {
+        let (entries, _) = read_account_history(&location, account, 0).await.unwrap();
+        assert!(
+            entries
+                .iter()
+                .map(|entry| entry.balance.unwrap().0)
+                .eq(1..=80_000)
+        );
+    }
+}
+
+#[tokio::test]
+async fn corrupt_or_missing_run_is_an_error() {
+    let (location, store) = create_location();
+    archive_range(&claim_archive(&location, "first", 0).await.unwrap(), 1..=50).await;
+    let path = &list_paths(&store, "runs").await[0];
+    let mut bytes = Vec::from(store.get(path).await.unwrap().bytes().await.unwrap());
+    bytes[50] ^= 1;
+    store.put(path, bytes.into()).await.unwrap();
+    let error = read_account_history(&location, 0, 0).await.unwrap_err();
+    assert!(
+        format!("{error:#}").contains("checksum does not match"),
+        "{error:#}"
+    );
+    store.delete(path).await.unwrap();
+    assert!(read_account_history(&location, 0, 0).await.is_err());
+}
+
+#[tokio::test]
+async fn dropped_entries_are_a_gap_and_repeated_ones_are_skipped() {
+    let (location, store) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    for sequences in [1..=3, 2..=4, 8..=9] {
+        archive_range(&writer, sequences).await;
+    }
+    assert_eq!(read_published_sequences(&store).await, [1, 2, 3, 4, 8, 9]);
+    let manifest = writer.get_manifest().clone();
+    let [gap] = &manifest.gaps[..] else {
+        panic!("{:?}", manifest.gaps)
+    };
+    assert_eq!(gap.sequences, [(0, (5, 7))].into());
+    assert_eq!(
+        [gap.start_unix_time_ms, gap.end_unix_time_ms],
+        [4, 8].map(|sequence| generate_entry(sequence).unix_time_ms)
+    );
+    let mut builder = BatchBuilder::new(&manifest);
+    assert!(
+        builder
+            .add_entries((1, 20), &[generate_entry(21)], &[])
+            .is_err()
+    );
+    builder
+        .add_entries((1, 20), &[generate_entry(21)], &["gold".to_owned()])
+        .unwrap();
+    assert_eq!(
+        (builder.get_sequence(1), builder.take_batch().get_gap()),
+        (21, None)
+    );
+}
+
+/// Returns the world, the amount and `is_discarded` of each entry of account 0.
+async fn summarize_history(location: &Location) -> Vec<(usize, i128, bool)> {
+    let (entries, _) = read_account_history(location, 0, 0).await.unwrap();
+    entries
+        .iter()
+        .map(|entry| (entry.world, entry.amount.0, entry.is_discarded))
+        .collect()
+}
+
+#[tokio::test]
+async fn restore_discards_the_later_entries_until_another_returns_to_them() {
+    let (location, _) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    archive_range(&writer, 1..=10).await;
+    let early_cut = archive_cut(&writer, 0, 5, NO_EXPIRY).await.unwrap();
+    let late_cut = archive_cut(&writer, 1, 12, NO_EXPIRY).await.unwrap();
+    let find_refusal = async |id, checksum| {
+        claim_archive(&location, id, checksum)
+            .await
+            .err()
+            .unwrap()
+            .downcast()
+            .unwrap()
+    };
+    assert!(matches!(
+        find_refusal("other", 7).await,
+        LineageError::Foreign { .. }
+    ));
+
+    let writer = claim_archive(&location, "second", early_cut.checksum)
+        .await
+        .unwrap();
+    assert!(matches!(
+        find_refusal("first", 0).await,
+        LineageError::Replaced { .. }
+    ));
+    let opening = HistoryEntry {
+        sequence: 6,
+        cause: HistoryCause::Opening,
+        ..generate_entry(5)
+    };
+    archive_entries(&writer, &[opening]).await.unwrap();
+    assert_eq!(writer.get_manifest().gaps, []);
+    assert_eq!(
+        summarize_history(&location).await,
+        [(0, 1, false), (0, 1, true), (0, -2, false), (1, 1, false)]
+    );
+
+    let writer = claim_archive(&location, "third", late_cut.checksum)
+        .await
+        .unwrap();
+    assert_eq!(
+        writer.get_manifest().gaps[0].sequences,
+        [(0, (11, 12))].into()
+    );
+    assert_eq!(
+        summarize_history(&location).await,
+        [
+            (0, 1, false),
+            (0, 1, false),
+            (0, -2, false),
+            (1, 1, true),
+            (1, -1, false)
+        ]
+    );
+}
