@@ -1,5 +1,6 @@
 //! Runs random scenarios on all cores. Exits 1 if a seed fails.
 
+use std::num::NonZeroUsize;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,9 +17,12 @@ const PROGRESS_INTERVAL: u64 = 10_000;
 struct Arguments {
     /// The first seed.
     first_seed: u32,
-    /// The number of consecutive seeds.
+    /// The number of seeds.
     #[arg(default_value_t = 1)]
     seed_count: u32,
+    /// The difference between seeds. With 3, and a first seed of 2, every scenario has remote hosts.
+    #[arg(long, default_value_t = NonZeroUsize::MIN)]
+    step: NonZeroUsize,
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: u64,
@@ -66,7 +70,9 @@ fn main() -> ExitCode {
         .with_ansi(false)
         .init();
     let (run_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
-    let seeds = (u64::from(arguments.first_seed)..).take(arguments.seed_count as usize);
+    let seeds = (u64::from(arguments.first_seed)..)
+        .step_by(arguments.step.get())
+        .take(arguments.seed_count as usize);
     let coverages: Vec<_> = seeds
         .take_while(|_| failure_count.load(Relaxed) < arguments.max_failures)
         .par_bridge()

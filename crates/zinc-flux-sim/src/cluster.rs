@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rayon::prelude::*;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{RegionEvent, RegionObservation};
@@ -39,13 +39,13 @@ pub(crate) struct Cluster {
     pub coverage: Coverage,
     /// If set, may precede each packet with a damaged copy.
     pub packet_editor: Option<PacketEditor>,
-    /// Indexed by node ID. Processes with a duplicated identity follow the regular nodes.
+    /// By process index: the remote hosts, the members, and then the processes with a duplicated identity.
     nodes: Vec<Node>,
     /// Indexed like `nodes`.
     next_event_times: Vec<Duration>,
-    /// The index of the second process that has a node's identity.
+    /// The index in [`get_nodes`](Self::get_nodes) of the second process that has a node's identity.
     pub duplicates: BTreeMap<NodeId, usize>,
-    /// The node that acquired each region in each term.
+    /// The process that acquired each region in each term.
     leaders: BTreeMap<(RegionId, u64), u32>,
     zone_checker: ZoneChecker,
 }
@@ -67,57 +67,96 @@ impl Cluster {
         }
     }
 
-    /// Adds a stopped node and returns its index.
-    pub fn add_node(&mut self, id: NodeId, disk: SimulatedFileSystem) -> usize {
+    /// Adds a stopped remote host or node, which the workload names by `process_index`.
+    pub fn add_process(&mut self, process_index: u32, disk: SimulatedFileSystem) {
         self.nodes.push(Node::new(
-            NodeContext::new(id, &self.environment.plan, self.rng.fork()),
+            NodeContext::new(process_index, &self.environment.plan, self.rng.fork()),
             disk,
         ));
         self.next_event_times.push(Duration::MAX);
-        self.nodes.len() - 1
     }
 
+    fn count_remote_hosts(&self) -> usize {
+        self.environment.get_deployment().list_members().start as usize
+    }
+
+    /// Returns the nodes by ID, followed by the processes with a duplicated identity.
     pub fn get_nodes(&self) -> &[Node] {
+        &self.nodes[self.count_remote_hosts()..]
+    }
+
+    /// Returns the remote hosts, followed by [`get_nodes`](Self::get_nodes).
+    pub fn get_processes(&self) -> &[Node] {
         &self.nodes
     }
 
-    /// Returns the node that most recently acquired `region`.
+    pub fn get_remote_hosts(&self) -> &[Node] {
+        &self.nodes[..self.count_remote_hosts()]
+    }
+
+    /// Returns the node that most recently acquired `region`, or its storage leader with the highest term.
     pub fn find_leader(&self, region: RegionId) -> NodeId {
+        if self.count_remote_hosts() == 0 {
+            return NodeId(self.find_host(region));
+        }
+        let routes = (self.get_nodes().iter()).filter_map(|node| {
+            node.get_core()?
+                .get_replication()
+                .get_route(GroupId(region.0))
+        });
+        let leader = routes
+            .filter_map(|route| Some((route.term, route.leader?)))
+            .max();
+        leader.map_or(NodeId(0), |(_, node)| node)
+    }
+
+    /// Returns the index of the process that most recently acquired `region`.
+    pub fn find_host(&self, region: RegionId) -> u32 {
         let latest = self
             .leaders
             .range((region, 0)..=(region, u64::MAX))
             .next_back();
-        NodeId(latest.map_or_else(
+        latest.map_or_else(
             || self.environment.plan.get_initial_leader(region),
             |(_, &node)| node,
-        ))
+        )
     }
 
-    /// Changes one node at the current time.
+    /// Changes one element of [`get_nodes`](Self::get_nodes) at the current time.
     pub fn update_node(&mut self, index: usize, update: impl FnOnce(&mut Node, &Environment)) {
+        self.update_process(self.count_remote_hosts() + index, update);
+    }
+
+    /// Changes one element of [`get_processes`](Self::get_processes) at the current time.
+    pub fn update_process(&mut self, index: usize, update: impl FnOnce(&mut Node, &Environment)) {
         self.nodes[index].context.time = self.time;
         update(&mut self.nodes[index], &self.environment);
         self.next_event_times[index] = self.nodes[index].get_next_event_time(&self.environment);
         self.merge_outputs(index);
     }
 
-    /// Changes every node at the current time.
-    pub fn update_nodes(&mut self, mut update: impl FnMut(&mut Node, &Environment)) {
-        (0..self.nodes.len()).for_each(|index| self.update_node(index, &mut update));
+    /// Changes every node and remote host at the current time.
+    pub fn update_processes(&mut self, mut update: impl FnMut(&mut Node, &Environment)) {
+        (0..self.nodes.len()).for_each(|index| self.update_process(index, &mut update));
     }
 
     /// Changes the environment and reschedules the nodes, whose timeouts depend on it.
     pub fn update_environment(&mut self, update: impl FnOnce(&mut Environment)) {
         update(&mut self.environment);
-        self.update_nodes(|_, _| {});
+        self.update_processes(|_, _| {});
     }
 
-    pub fn deliver_input(&mut self, arrival: Duration, destination: NodeId, input: Input) {
-        let duplicate = self
-            .duplicates
-            .get(&destination)
-            .filter(|_| self.rng.bool());
-        let index = duplicate.copied().unwrap_or(destination.0 as usize);
+    /// Queues `input` for the process with the index `destination`. A second process with its identity gets
+    /// half of that, and no session.
+    pub fn deliver_input(&mut self, arrival: Duration, destination: u32, input: Input) {
+        let mut index = destination as usize;
+        let destination = self.nodes[index].context.id;
+        if let Some(duplicate) = self.duplicates.get(&destination)
+            && !matches!(input, Input::Segment(..))
+            && self.rng.bool()
+        {
+            index = self.count_remote_hosts() + duplicate;
+        }
         if let (Some(edit_packet), Input::Packet(peer, packet)) = (&mut self.packet_editor, &input)
             && let Some(copy) = edit_packet(*peer, destination, packet)
         {
@@ -176,8 +215,10 @@ impl Cluster {
             self.observations.push(observation);
         }
         self.nodes[index].context.outputs = outputs;
-        let violations = (self.zone_checker).check_node(&self.environment, &self.nodes[index]);
-        (self.observations).extend(violations.into_iter().map(Observation::Error));
+        if index >= self.count_remote_hosts() {
+            let violations = (self.zone_checker).check_node(&self.environment, &self.nodes[index]);
+            (self.observations).extend(violations.into_iter().map(Observation::Error));
+        }
     }
 
     fn check_single_leader(&mut self, observation: &Observation) {
@@ -188,7 +229,7 @@ impl Cluster {
             ..
         }) = observation
         {
-            let has_changed = self.find_leader(region).0 != node;
+            let has_changed = self.find_host(region) != node;
             self.coverage
                 .add_count(FaultPath::LeaderChanged, has_changed.into());
             let first_leader = *self.leaders.entry((region, term)).or_insert(node);

@@ -117,6 +117,10 @@ pub enum FaultPath {
     ReleaseRefusedByDisk,
     /// The earlier release stopped, because a peer or the directory had activated the next format.
     ReleaseRefusedByPeer,
+    /// A lost segment delayed the session of a remote host.
+    SessionStalled,
+    /// The connection of a running remote host was reset.
+    SessionReset,
 }
 
 /// How often each fault path ran.

@@ -20,6 +20,7 @@ mod zone_loss;
 
 pub use cell_checker::{CellCheckCounts, CellChecker};
 pub use coverage::{Coverage, FaultPath};
+pub use node::RecordDamage;
 pub use options::SimulationOptions;
 pub use scenario::{Outcome, Scenario, simulate_workload};
 pub use tasks::{Action, Flood};

@@ -32,6 +32,10 @@ pub struct SimulationOptions {
     pub tick_rollback_probability: f64,
     /// The probability that a player sends a request to a random node instead of the leader.
     pub forwarding_probability: f64,
+    /// The probability that a request for a region or an account goes through a remote host instead of a node.
+    pub host_request_probability: f64,
+    /// The indexes of the workload's faults for which a region's owner is its storage leader, and not its host.
+    pub storage_leader_faults: Vec<usize>,
     /// Every audit whose number is a multiple of this is exported, as is the final cut.
     pub export_period: u32,
     /// If set, it checks the cells of every tick, and of reads that it sends.
@@ -52,6 +56,8 @@ impl Default for SimulationOptions {
             min_packed_account_bytes: 1 << 20,
             tick_rollback_probability: 0.0,
             forwarding_probability: 0.0,
+            host_request_probability: 0.0,
+            storage_leader_faults: Vec::new(),
             export_period: 4,
             cell_checker: None,
         }

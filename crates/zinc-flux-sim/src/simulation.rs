@@ -141,7 +141,7 @@ impl Simulation {
         self.get_cluster().coverage.mark_path(path);
     }
 
-    /// Returns the node that most recently acquired `region`.
+    /// See [`Cluster::find_leader`].
     pub fn find_leader(&self, region: RegionId) -> NodeId {
         self.get_cluster().find_leader(region)
     }
@@ -158,12 +158,32 @@ impl Simulation {
             .map_or(NodeId(0), |node| node.context.id)
     }
 
+    /// Returns the index of `node`, or sometimes that of a remote host, if one may submit `request`.
+    fn choose_process(&self, node: NodeId, request: &Request) -> u32 {
+        let cluster = &mut *self.get_cluster();
+        let probability = cluster.environment.options.host_request_probability;
+        if probability > 0.0
+            && matches!(request, Request::Region(..) | Request::LocateAccount { .. })
+            && cluster.rng.f64() < probability
+            && let Some(host) = cluster.rng.fork().choice(cluster.get_remote_hosts())
+            && host.process.is_some()
+            && !host.is_paused
+        {
+            return host.context.index;
+        }
+        cluster.environment.get_deployment().get_process_index(node)
+    }
+
     pub async fn submit_request(&self, node: NodeId, request: Request) -> RequestResult {
         let (sender, receiver) = oneshot::channel();
         let time = self.get_cluster().time;
         tracing::trace!(?time, %node, ?request);
-        self.get_cluster()
-            .deliver_input(time, node, Input::Request(Box::new(request), sender));
+        let process_index = self.choose_process(node, &request);
+        self.get_cluster().deliver_input(
+            time,
+            process_index,
+            Input::Request(Box::new(request), sender),
+        );
         let result = receiver.await.unwrap_or(Err(RequestError::Timeout));
         tracing::trace!(time = ?self.get_cluster().time, request_time = ?time, %node, ?result);
         result

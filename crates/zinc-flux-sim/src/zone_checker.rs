@@ -48,7 +48,8 @@ impl NodeRecord {
 
 fn count_zones(environment: &Environment, nodes: impl Iterator<Item = NodeId>) -> usize {
     let deployment = &environment.plan.workload.deployment;
-    let zones = nodes.map(|NodeId(node)| {
+    let zones = nodes.map(|node| {
+        let node = deployment.get_process_index(node);
         (deployment.get_rack_index(node)).unwrap_or(deployment.get_machine_index(node))
     });
     BTreeSet::from_iter(zones).len()
@@ -64,7 +65,7 @@ impl ZoneChecker {
             || node
                 .get_core()
                 .is_some_and(|core| core.get_freeze().is_some())
-            || conditions.get_disk_condition(id.0).is_stalled
+            || conditions.get_disk_condition(node.context.index).is_stalled
             || conditions.has_network_fault();
         let record = self.nodes.entry(id).or_default();
         record.set_faulty(time, is_faulty);

@@ -12,6 +12,7 @@ mod region;
 mod region_set;
 mod requests;
 mod sessions;
+mod simulation;
 mod ticks;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ pub struct HostCore {
     context: HostContext,
     descriptor: HostDescriptor,
     token: String,
+    max_format_version: u8,
     /// The configured world, or else that of the first `Welcome`.
     world_id: Option<WorldId>,
     caller: Option<String>,
@@ -94,6 +96,7 @@ impl HostCore {
                 core_count: config.core_count.into(),
             },
             token: config.token,
+            max_format_version: RegionState::MAX_FORMAT_VERSION,
             world_id: Some(context.config.world_id).filter(|id| id.0 != 0),
             caller: None,
             regions: HostedRegions::default(),
@@ -179,7 +182,7 @@ impl HostCore {
         }
         self.context.sessions.dial_nodes(now, || {
             HostMessage::Hello(Box::new(Hello {
-                max_format_version: RegionState::MAX_FORMAT_VERSION,
+                max_format_version: self.max_format_version,
                 world_id: self.world_id,
                 token: self.token.clone(),
                 descriptor: self.descriptor.clone(),

@@ -82,7 +82,7 @@ pub fn fuzz_message(input: &[u8]) -> usize {
             let (_, packet) = outbox.pop().expect("the outbox holds a message");
             cluster.update_node(receiver.0 as usize, |node, environment| {
                 if let Some(process) = &mut node.process {
-                    process.call_core(environment, &node.context, |core, now| {
+                    process.call_node_core(environment, &node.context, |core, now| {
                         let is_accepted = core.handle_packet(now, sender, packet.into()).is_ok();
                         counter.fetch_add(is_accepted.into(), Ordering::Relaxed);
                         core.process(now);

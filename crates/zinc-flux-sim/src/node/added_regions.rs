@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_cluster::{HostEvent, HostEventKind, NodeCore, Now, RegionTick};
+use zinc_flux_cluster::{HostEvent, HostEventKind, Now, RegionTick};
 use zinc_flux_ledger::{QuantityId, RegionId};
 
-use super::{Environment, NodeContext};
+use super::{Core, Environment, NodeContext};
 
 /// Above the IDs of every workload.
 pub(crate) const FIRST_ADDED_REGION: RegionId = RegionId(1_000_000);
 
 #[derive(Default)]
 pub(super) struct AddedRegions {
-    /// The run time of each acquired region's next tick.
-    tick_times: BTreeMap<RegionId, Duration>,
+    /// The run time of each acquired region's next tick, and its period.
+    tick_times: BTreeMap<RegionId, (Duration, Duration)>,
     /// Each with the run time at which it ends.
     open_ticks: Vec<(Duration, RegionTick)>,
 }
@@ -22,14 +22,16 @@ pub(super) struct AddedRegions {
 impl AddedRegions {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         (self.open_ticks.iter().map(|(time, _)| time))
-            .chain(self.tick_times.values())
+            .chain(self.tick_times.values().map(|(time, _)| time))
             .copied()
             .min()
     }
 
     pub fn handle_event(&mut self, run_time: Duration, event: HostEvent) {
         match event.kind {
-            HostEventKind::RegionAcquired { .. } => self.tick_times.insert(event.region, run_time),
+            HostEventKind::RegionAcquired { tick_rate, .. } => self
+                .tick_times
+                .insert(event.region, (run_time, tick_rate.get_period())),
             HostEventKind::RegionReleased => self.tick_times.remove(&event.region),
             _ => None,
         };
@@ -40,22 +42,17 @@ impl AddedRegions {
         &mut self,
         environment: &Environment,
         context: &mut NodeContext,
-        core: &mut NodeCore,
+        core: &mut dyn Core,
         now: Now,
     ) {
         let (run_time, rng) = (environment.to_run_time(context.time), &mut context.rng);
         let max_amount = 100 * u64::from(run_time < environment.plan.get_load_end());
-        for (&region, tick_time) in self
+        for (&region, (tick_time, period)) in self
             .tick_times
             .iter_mut()
-            .filter(|(_, time)| **time <= run_time)
+            .filter(|(_, (time, _))| *time <= run_time)
         {
-            let period = core
-                .get_region_status(region)
-                .map_or(Duration::from_secs(1), |status| {
-                    status.tick_rate.get_period()
-                });
-            *tick_time = run_time + period;
+            *tick_time = run_time + *period;
             let Ok(mut tick) = core.begin_tick(now, region) else {
                 continue;
             };

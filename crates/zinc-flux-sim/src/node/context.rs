@@ -12,8 +12,11 @@ use rustc_hash::FxHashMap;
 use zinc_flux_cluster::{Now, Request, RequestResult};
 use zinc_flux_replication::{LogId, NodeId};
 use zinc_flux_storage::{FORMAT_VERSION, MAX_FORMAT_VERSION};
+use zinc_flux_workload::file::Deployment;
 use zinc_flux_workload::{Conditions, NodeTiming, Observation, Plan, TickGenerator};
 
+use super::RecordDamage;
+use super::streams::{Segment, StreamId};
 use crate::{Coverage, FaultPath, SimulationOptions};
 
 pub(crate) const MIN_NETWORK_LATENCY: Duration = Duration::from_micros(250);
@@ -41,6 +44,10 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
+    pub fn get_deployment(&self) -> &Deployment {
+        &self.plan.workload.deployment
+    }
+
     pub fn to_run_time(&self, time: Duration) -> Duration {
         self.load_start
             .map_or(Duration::ZERO, |start| time.saturating_sub(start))
@@ -58,13 +65,18 @@ pub(crate) enum Input {
     /// A peer with this access version refuses the node as removed.
     RemovalNotice(LogId),
     Request(Box<Request>, ReplySender),
+    /// From the other end of a connection between a remote host and a storage node.
+    Segment(StreamId, Segment),
+    /// A remote host loses its connections.
+    SessionReset,
+    RecordDamage(RecordDamage),
 }
 
 /// What a node produced in one time window.
 #[derive(Default)]
 pub(crate) struct Outputs {
-    /// Arrival time, destination and message.
-    pub messages: Vec<(Duration, NodeId, Input)>,
+    /// Arrival time, process index of the destination, and message.
+    pub messages: Vec<(Duration, u32, Input)>,
     /// Replies are sent after the window, so that tasks wake in a deterministic order.
     pub replies: Vec<(ReplySender, RequestResult)>,
     pub observations: Vec<Observation>,
@@ -72,6 +84,9 @@ pub(crate) struct Outputs {
 
 /// The state of a node that outlives its processes.
 pub(crate) struct NodeContext {
+    /// The index by which the workload names the process.
+    pub index: u32,
+    /// Unused by a remote host.
     pub id: NodeId,
     /// The true time since the start of the simulation.
     pub time: Duration,
@@ -83,23 +98,31 @@ pub(crate) struct NodeContext {
     /// Covers the time and contents of every sent packet.
     pub trace_hasher: crc32fast::Hasher,
     timing: NodeTiming,
-    /// The latest arrival at each connected peer, which keeps a healthy connection in order.
-    connections: FxHashMap<NodeId, Duration>,
+    /// The latest arrival at each connected process, which keeps a healthy connection in order.
+    connections: FxHashMap<u32, Duration>,
 }
 
 impl NodeContext {
-    pub fn new(id: NodeId, plan: &Plan, rng: Rng) -> Self {
+    pub fn new(index: u32, plan: &Plan, rng: Rng) -> Self {
         Self {
-            id,
+            index,
+            id: (plan.workload.deployment.find_node_id(index)).unwrap_or(NodeId(u32::MAX)),
             time: Duration::ZERO,
             rng,
             outputs: Outputs::default(),
             coverage: Coverage::default(),
             max_format_version: MAX_FORMAT_VERSION,
             trace_hasher: crc32fast::Hasher::new(),
-            timing: plan.get_node_timing(id.0),
+            timing: plan.get_node_timing(index),
             connections: FxHashMap::default(),
         }
+    }
+
+    pub fn is_remote_host(&self, environment: &Environment) -> bool {
+        environment
+            .get_deployment()
+            .find_node_id(self.index)
+            .is_none()
     }
 
     /// Installs the next release, as an operator would after the earlier one was refused on `path`.
@@ -116,7 +139,7 @@ impl NodeContext {
             (self.time.as_nanos() as u64 as f64 * (1.0 + self.timing.clock_drift)) as u64,
         );
         let offset_ms =
-            self.timing.clock_offset_ms + environment.conditions.get_wall_clock_step_ms(self.id.0);
+            self.timing.clock_offset_ms + environment.conditions.get_wall_clock_step_ms(self.index);
         let unix_us = ((UNIX_ORIGIN + monotonic).as_micros() as u64)
             .saturating_add_signed((offset_ms * 1e3) as i64);
         Now {
@@ -140,21 +163,26 @@ impl NodeContext {
     pub fn record_error(&mut self, message: impl std::fmt::Display) {
         self.record_observation(Observation::Error(format!(
             "node {} at {:?}: {message}",
-            self.id.0, self.time
+            self.index, self.time
         )));
     }
 
-    pub fn send_packet(&mut self, environment: &Environment, peer: NodeId, mut packet: Vec<u8>) {
-        environment
-            .conditions
-            .repeat_frames(self.id.0, peer.0, &mut packet);
-        let packet = Bytes::from(packet);
+    pub fn trace_packet(&mut self, packet: &[u8]) {
         self.trace_hasher
             .update(&self.time.as_nanos().to_le_bytes());
-        self.trace_hasher.update(&packet);
+        self.trace_hasher.update(packet);
+    }
+
+    pub fn send_packet(&mut self, environment: &Environment, peer: NodeId, mut packet: Vec<u8>) {
+        let peer = environment.get_deployment().get_process_index(peer);
+        environment
+            .conditions
+            .repeat_frames(self.index, peer, &mut packet);
+        let packet = Bytes::from(packet);
+        self.trace_packet(&packet);
         let delivery = environment
             .conditions
-            .draw_delivery(self.id.0, peer.0, &mut self.rng);
+            .draw_delivery(self.index, peer, &mut self.rng);
         self.coverage
             .add_count(FaultPath::PacketDropped, (delivery.copy_count == 0).into());
         self.coverage.add_count(
@@ -177,14 +205,33 @@ impl NodeContext {
 
     /// Sends `peer` an event of its transport, unless a partition hides that.
     pub fn send_notice(&mut self, environment: &Environment, peer: NodeId, notice: Input) {
-        if !environment.conditions.is_partitioned(self.id.0, peer.0) {
+        let peer = environment.get_deployment().get_process_index(peer);
+        if !environment.conditions.is_partitioned(self.index, peer) {
             let arrival = self.draw_arrival(environment, peer);
             self.outputs.messages.push((arrival, peer, notice));
         }
     }
 
-    pub fn list_peers(&self) -> Vec<NodeId> {
-        self.connections.keys().copied().collect()
+    /// Resets the connection `id` at `min_arrival` or later, unless a partition hides that.
+    pub fn reset_stream(
+        &mut self,
+        environment: &Environment,
+        (peer, number): StreamId,
+        min_arrival: Duration,
+    ) {
+        if !environment.conditions.is_partitioned(self.index, peer) {
+            let arrival = self.draw_arrival(environment, peer).max(min_arrival);
+            let input = Input::Segment((self.index, number), Segment::Close);
+            self.outputs.messages.push((arrival, peer, input));
+        }
+    }
+
+    /// Lists the members that this one has sent anything to.
+    pub fn list_peers(&self, environment: &Environment) -> Vec<NodeId> {
+        let indexes = self.connections.keys();
+        Vec::from_iter(
+            indexes.filter_map(|&index| environment.get_deployment().find_node_id(index)),
+        )
     }
 
     /// Counts the peers that received a packet within `window`.
@@ -195,10 +242,10 @@ impl NodeContext {
             .count()
     }
 
-    fn draw_arrival(&mut self, environment: &Environment, peer: NodeId) -> Duration {
-        let deployment = &environment.plan.workload.deployment;
+    pub fn draw_arrival(&mut self, environment: &Environment, peer: u32) -> Duration {
+        let deployment = environment.get_deployment();
         let is_remote =
-            deployment.get_machine_index(self.id.0) != deployment.get_machine_index(peer.0);
+            deployment.get_machine_index(self.index) != deployment.get_machine_index(peer);
         let round_trip_ms = deployment
             .round_trip_ms
             .filter(|_| is_remote)

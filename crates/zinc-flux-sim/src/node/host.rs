@@ -5,9 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_cluster::{
-    CommitOutcome, HostEvent, HostEventKind, NodeCore, Now, RegionTick, TickError,
-};
+use zinc_flux_cluster::{CommitOutcome, HostEvent, HostEventKind, Now, RegionTick, TickError};
 use zinc_flux_ledger::{Command, CommandError, CommandOutcome, CommandReply, QuantityId, RegionId};
 use zinc_flux_workload::history::{
     RegionEvent, RegionObservation, TickObservation, to_microseconds,
@@ -15,6 +13,7 @@ use zinc_flux_workload::history::{
 use zinc_flux_workload::{DueTick, FrameLoop, Observation, TickGenerator};
 
 use super::added_regions::{AddedRegions, FIRST_ADDED_REGION};
+use super::role::Role;
 use super::{Environment, NodeContext};
 use crate::FaultPath;
 use crate::cell_checker::list_overdraft_thresholds;
@@ -56,7 +55,7 @@ impl Host {
         Self {
             physics_faults: BTreeMap::new(),
             tick_commands: Vec::new(),
-            frame_loop: FrameLoop::new(environment.plan.clone(), context.id.0),
+            frame_loop: FrameLoop::new(environment.plan.clone(), context.index),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
             busy_end_time: Duration::ZERO,
@@ -98,7 +97,7 @@ impl Host {
             _ => {}
         }
         if let Some(event) = RegionEvent::from_host_event(event.kind) {
-            let (node, time_us) = (context.id.0, to_microseconds(run_time));
+            let (node, time_us) = (context.index, to_microseconds(run_time));
             context.record_observation(Observation::Region(RegionObservation {
                 region,
                 node,
@@ -112,17 +111,17 @@ impl Host {
         &mut self,
         environment: &Environment,
         context: &mut NodeContext,
-        core: &mut NodeCore,
+        role: &mut dyn Role,
         now: Now,
     ) {
         let run_time = environment.to_run_time(context.time);
         self.added_regions
-            .run_ticks(environment, context, core, now);
+            .run_ticks(environment, context, role.get_core_mut(), now);
         while self.busy_end_time <= run_time
             && let Some(due) = self.frame_loop.poll_tick(run_time)
         {
-            match core.begin_tick(now, due.region) {
-                Ok(tick) => self.run_physics(environment, context, core, tick, due),
+            match role.get_core_mut().begin_tick(now, due.region) {
+                Ok(tick) => self.run_physics(environment, context, role, tick, due),
                 Err(TickError::Backpressure { .. }) => {
                     context.coverage.mark_path(FaultPath::TickBackpressure)
                 }
@@ -134,8 +133,10 @@ impl Host {
             .running_ticks
             .extract_if(.., |running| running.end_time <= run_time)
         {
-            running.finish(environment, context, core, now);
-            self.frame_loop.shift_frames(core.take_frame_shift_s());
+            running.finish(environment, context, role, now);
+            if let Some(core) = role.get_node_core_mut() {
+                self.frame_loop.shift_frames(core.take_frame_shift_s());
+            }
         }
     }
 
@@ -161,7 +162,7 @@ impl Host {
         &mut self,
         environment: &Environment,
         context: &mut NodeContext,
-        core: &NodeCore,
+        role: &dyn Role,
         mut tick: RegionTick,
         due: DueTick,
     ) {
@@ -171,7 +172,7 @@ impl Host {
             .cell_checker
             .as_ref()
             .and_then(|checker| {
-                let state = core.get_region_state(due.region)?;
+                let state = role.get_node_core()?.get_region_state(due.region)?;
                 Some((checker, list_overdraft_thresholds(&state, &tick)))
             });
         let checker = environment.options.cell_checker.as_ref();
@@ -228,14 +229,15 @@ impl RunningTick {
         self,
         environment: &Environment,
         context: &mut NodeContext,
-        core: &mut NodeCore,
+        role: &mut dyn Role,
         now: Now,
     ) {
         if self.has_panicked || context.rng.f64() < environment.options.tick_rollback_probability {
             context.coverage.mark_path(FaultPath::TickRolledBack);
-            core.abort_tick(now, self.tick, self.has_panicked);
-            let is_paused = core
-                .get_region_status(self.observation.region)
+            role.get_core_mut()
+                .abort_tick(now, self.tick, self.has_panicked);
+            let is_paused = (role.get_node_core())
+                .and_then(|core| core.get_region_status(self.observation.region))
                 .is_some_and(|status| status.is_paused);
             return context
                 .coverage
@@ -244,7 +246,10 @@ impl RunningTick {
         let cost = TICK_COST_PER_VALUE
             * self.tick.get_cell_count()
             * self.tick.get_quantities().len() as u32;
-        match core.commit_tick(now, self.tick.seal(cost + self.added_cost)) {
+        match role
+            .get_core_mut()
+            .commit_tick(now, self.tick.seal(cost + self.added_cost))
+        {
             Ok(_) => context.record_observation(Observation::Tick(self.observation.into())),
             Err(_) => context.coverage.mark_path(FaultPath::StaleTickRefused),
         }

@@ -1,11 +1,15 @@
-//! One simulated node: its disk, its input queue and the life cycle of its process.
+//! One simulated node or remote host: its disk, its input queue and the life cycle of its process.
 //!
 //! Invariant: a node touches no state of another node, so nodes can run in parallel.
 
 mod added_regions;
 mod context;
 mod host;
+mod member;
 mod process;
+mod remote_host;
+mod role;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -22,6 +26,9 @@ pub(crate) use context::{
 };
 pub(crate) use host::PhysicsFault;
 use process::Process;
+pub use remote_host::RecordDamage;
+pub(crate) use role::Core;
+use streams::Segment;
 
 pub(crate) struct Node {
     pub context: NodeContext,
@@ -63,7 +70,7 @@ impl Node {
     }
 
     pub fn get_core(&self) -> Option<&NodeCore> {
-        self.process.as_ref().map(|process| &process.core)
+        self.process.as_ref()?.get_node_core()
     }
 
     pub fn push_input(&mut self, arrival: Duration, input: Input) {
@@ -81,7 +88,9 @@ impl Node {
             .fold(Duration::MAX, Duration::min);
         match &self.process {
             Some(_) if self.is_paused => Duration::MAX,
-            Some(process) => process.get_next_timeout(environment).min(arrival),
+            Some(process) => process
+                .get_next_timeout(environment, &self.context)
+                .min(arrival),
             None => arrival,
         }
     }
@@ -104,7 +113,7 @@ impl Node {
                 return time;
             }
             self.context.time = time;
-            let _span = tracing::error_span!("node", id = self.context.id.0, ?time).entered();
+            let _span = tracing::error_span!("node", index = self.context.index, ?time).entered();
             while let Some(entry) = self
                 .inputs
                 .first_entry()
@@ -116,8 +125,9 @@ impl Node {
             if let Some(process) = &mut self.process
                 && process.run_step(environment, &mut self.context).is_break()
             {
-                let is_replaced =
-                    self.is_restarting || (process.is_outdated() && !process.is_shutting_down);
+                let is_replaced = self.is_restarting
+                    || (process.get_node_core().is_some_and(member::is_outdated)
+                        && !process.is_shutting_down);
                 self.stop_process(environment, StopMode::Kill);
                 if is_replaced {
                     self.start_process(environment);
@@ -141,6 +151,11 @@ impl Node {
             (Some(process), input) => process.handle_input(environment, &mut self.context, input),
             (None, Input::Packet(peer, _)) if self.is_powered => {
                 self.context.reset_connection(environment, peer)
+            }
+            (None, Input::Segment(id, Segment::Open(_) | Segment::Packet(_)))
+                if self.is_powered =>
+            {
+                self.context.reset_stream(environment, id, Duration::ZERO)
             }
             (None, Input::Request(_, sender)) => self
                 .context
@@ -177,19 +192,13 @@ impl Node {
         if mode == StopMode::Terminate {
             if let Some(process) = &mut self.process {
                 process.is_shutting_down = true;
-                process.call_core(environment, context, NodeCore::begin_shutdown);
+                process.call_core(environment, context, |core, now| core.begin_shutdown(now));
             }
             return;
         }
         self.is_paused = false;
         if let Some(process) = self.process.take() {
-            process.abort(environment, context);
-            if mode == StopMode::Kill {
-                context
-                    .list_peers()
-                    .into_iter()
-                    .for_each(|peer| context.reset_connection(environment, peer));
-            }
+            process.abort(environment, context, mode == StopMode::Kill);
         }
         if mode == StopMode::PowerLoss {
             self.is_powered = false;

@@ -1,25 +1,25 @@
-//! Drives one `NodeCore`, as the runtime's I/O threads do.
-//!
-//! Invariant: a batch reaches the disk only when its sync completes, or unsynced at a crash.
+//! Drives one core and its game server, as the runtime's I/O threads do.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use zinc_flux_cluster::{
-    BackgroundJob, CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId,
+    BackgroundJob, CoreConfig, HostEventKind, NodeCore, NodeRole, Now, RequestError, RequestId,
+    hash_secret,
 };
 use zinc_flux_ledger::WorldId;
-use zinc_flux_replication::{NodeId, ReplicationCounters};
-use zinc_flux_storage::{OpenError, SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
+use zinc_flux_replication::NodeId;
+use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{ResourceSample, to_microseconds};
 
 use super::context::ReplySender;
 use super::host::Host;
-use super::{Environment, Input, NEXT_FORMAT_VERSION, NodeContext};
+use super::member::Member;
+use super::remote_host::{HOST_TOKEN, RemoteHost};
+use super::role::{Core, Role};
+use super::{Environment, Input, NodeContext};
 use crate::FaultPath;
 
 /// The longest time that a background job takes. Most take far less.
@@ -32,32 +32,24 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Process {
-    pub core: NodeCore,
+    role: Box<dyn Role>,
     pub host: Host,
     pub is_shutting_down: bool,
-    disk: SimulatedFileSystem,
-    writer: WalWriter,
-    /// The batch in flight and the time at which its sync completes.
-    pending_write: Option<(Duration, WriteBatch)>,
     /// The snapshots that are being encoded, each with the time at which that ends.
     background_jobs: Vec<(Duration, BackgroundJob)>,
     core_timeout: Duration,
     pending_replies: BTreeMap<RequestId, ReplySender>,
-    /// Peers that connected to this process, which it can reach without their address.
-    inbound_peers: FxHashSet<NodeId>,
     sample: ResourceSample,
     /// The run time of the next resource sample.
     next_sample_time: Duration,
-    /// The counters at the first sample, which exclude the world's creation from the coverage.
-    initial_counters: Option<ReplicationCounters>,
 }
 
 fn build_core_config(environment: &Environment, context: &mut NodeContext) -> CoreConfig {
-    let deployment = &environment.plan.workload.deployment;
+    let deployment = environment.get_deployment();
     let tunings = &environment.options.tunings;
-    let index = context.id.0;
-    let seed_count = if deployment.node_count == 1 {
-        0
+    let (index, is_host) = (context.index, context.is_remote_host(environment));
+    let seed_count = if deployment.get_member_count() == 1 {
+        u32::from(is_host)
     } else {
         SEED_NODE_COUNT
     };
@@ -66,7 +58,13 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         seed_peers: (0..seed_count)
             .map(|seed| (NodeId(seed), format_address(seed)))
             .collect(),
-        peer_address: format_address(index),
+        peer_address: format_address(context.id.0),
+        role: deployment
+            .storage_node_count
+            .map_or(NodeRole::Embedded, |_| NodeRole::Storage),
+        bootstrap_token_hash: deployment
+            .storage_node_count
+            .map(|_| hash_secret(HOST_TOKEN)),
         machine: format!("machine-{}", deployment.get_machine_index(index)),
         rack: deployment
             .get_rack_index(index)
@@ -97,76 +95,37 @@ impl Process {
         context: &mut NodeContext,
         disk: SimulatedFileSystem,
     ) -> Option<Self> {
-        let storage_config = StorageConfig {
-            world_id: WORLD_ID.0,
-            node_id: context.id.0,
-            max_format_version: context.max_format_version,
-            refuse_corruption: environment.plan.workload.deployment.node_count == 1,
-            ..environment.options.storage
-        };
-        let is_disk_full = environment
-            .conditions
-            .get_disk_condition(context.id.0)
-            .is_full;
-        disk.set_full(is_disk_full);
-        let (wal, writer, recovered) =
-            match zinc_flux_storage::open(Arc::new(disk.clone()), storage_config) {
-                Ok(opened) => opened,
-                Err(OpenError::UnsupportedVersion { .. })
-                    if context.max_format_version < NEXT_FORMAT_VERSION =>
-                {
-                    context.handle_refused_release(environment, FaultPath::ReleaseRefusedByDisk);
-                    return Self::start(environment, context, disk);
-                }
-                Err(_) if is_disk_full => return None,
-                Err(error) => {
-                    context.record_error(error);
-                    return None;
-                }
-            };
-        context
-            .coverage
-            .add_count(FaultPath::LogCorrupt, recovered.corruption.is_some().into());
-        let group_count = recovered.groups_with_missing_blobs.len() as u64;
-        (context.coverage).add_count(FaultPath::BlobMissing, group_count);
         let config = build_core_config(environment, context);
         Some(Self {
             sample: ResourceSample {
-                node: context.id.0,
+                node: context.index,
                 process_id: config.seed,
                 ..ResourceSample::default()
             },
+            role: match context.is_remote_host(environment) {
+                true => Box::new(RemoteHost::new(environment, context, config)),
+                false => Box::new(Member::start(environment, context, config, disk)?),
+            },
             host: Host::new(environment, context),
-            core: NodeCore::new(config, wal, recovered, context.read_clocks(environment))
-                .expect("recovered state is valid"),
             is_shutting_down: false,
-            disk,
-            writer,
-            pending_write: None,
             background_jobs: Vec::new(),
-            inbound_peers: FxHashSet::default(),
             core_timeout: context.time,
             pending_replies: BTreeMap::new(),
             next_sample_time: environment.to_run_time(context.time),
-            initial_counters: None,
         })
     }
 
-    /// Ends the process at once. The batch in flight may reach the disk, but is not synced.
-    pub fn abort(mut self, environment: &Environment, context: &mut NodeContext) {
-        if let Some((_, batch)) = self
-            .pending_write
-            .as_mut()
-            .filter(|_| context.rng.u8(..4) > 0)
-        {
-            self.disk.fail_syncs_after(Some(0));
-            drop(self.writer.write_batch(batch));
-            self.disk.fail_syncs_after(None);
-        }
+    /// Ends the process at once. With `closes_connections`, its operating system outlives it.
+    pub fn abort(
+        mut self,
+        environment: &Environment,
+        context: &mut NodeContext,
+        closes_connections: bool,
+    ) {
         if environment.load_start.is_some() {
             self.record_sample(environment, context);
-            self.record_coverage(context);
         }
+        self.role.abort(environment, context, closes_connections);
         let senders = self.pending_replies.into_values();
         context
             .outputs
@@ -174,18 +133,36 @@ impl Process {
             .extend(senders.map(|sender| (sender, Err(RequestError::Timeout))));
     }
 
+    /// Returns the core, unless the process is a remote host.
+    pub fn get_node_core(&self) -> Option<&NodeCore> {
+        self.role.get_node_core()
+    }
+
     /// Calls the core on behalf of the host, and schedules a step to process the result.
     pub fn call_core(
         &mut self,
         environment: &Environment,
         context: &NodeContext,
-        call: impl FnOnce(&mut NodeCore, Now),
+        call: impl FnOnce(&mut dyn Core, Now),
     ) {
-        call(&mut self.core, context.read_clocks(environment));
+        call(self.role.get_core_mut(), context.read_clocks(environment));
         self.core_timeout = context.time;
     }
 
-    pub fn get_next_timeout(&self, environment: &Environment) -> Duration {
+    /// Like [`call_core`](Self::call_core), and does nothing on a remote host.
+    pub fn call_node_core(
+        &mut self,
+        environment: &Environment,
+        context: &NodeContext,
+        call: impl FnOnce(&mut NodeCore, Now),
+    ) {
+        if let Some(core) = self.role.get_node_core_mut() {
+            call(core, context.read_clocks(environment));
+            self.core_timeout = context.time;
+        }
+    }
+
+    pub fn get_next_timeout(&self, environment: &Environment, context: &NodeContext) -> Duration {
         let run_time = self.host.get_next_timeout().min(self.next_sample_time);
         let host_timeout = environment
             .load_start
@@ -193,21 +170,7 @@ impl Process {
         (self.background_jobs.iter().map(|&(end_time, _)| end_time))
             .fold(self.core_timeout, Duration::min)
             .min(host_timeout)
-            .min(self.get_sync_time(environment))
-    }
-
-    fn get_sync_time(&self, environment: &Environment) -> Duration {
-        match self.pending_write {
-            Some((time, _))
-                if !environment
-                    .conditions
-                    .get_disk_condition(self.sample.node)
-                    .is_stalled =>
-            {
-                time
-            }
-            _ => Duration::MAX,
-        }
+            .min(self.role.get_io_timeout(environment, context))
     }
 
     pub fn handle_input(
@@ -216,37 +179,14 @@ impl Process {
         context: &mut NodeContext,
         input: Input,
     ) {
-        let now = context.read_clocks(environment);
         match input {
-            Input::Packet(peer, _) if self.core.get_removed_nodes().contains(&peer) => {
-                let version = self.core.get_cluster_view().get_access_version();
-                context.send_notice(environment, peer, Input::RemovalNotice(version));
-            }
-            Input::RemovalNotice(version) => self.core.handle_removal_notice(version),
-            Input::Packet(peer, packet) => {
-                self.inbound_peers.insert(peer);
-                if let Err(error) = self.core.handle_packet(now, peer, packet) {
-                    context.record_error(format_args!(
-                        "rejected a packet of node {}: {error}",
-                        peer.0
-                    ));
-                }
-            }
-            Input::DamagedPacket(peer, packet) => drop(self.core.handle_packet(now, peer, packet)),
-            Input::Disconnected(peer) => self.core.handle_peer_disconnected(now, peer),
             Input::Request(request, sender) => {
-                self.pending_replies
-                    .insert(self.core.submit_request(now, *request), sender);
+                let id = (self.role.get_core_mut())
+                    .submit_request(context.read_clocks(environment), *request);
+                self.pending_replies.insert(id, sender);
             }
+            input => self.role.handle_input(environment, context, input),
         }
-    }
-
-    /// Returns whether the process has stopped because its release lacks the active format.
-    pub fn is_outdated(&self) -> bool {
-        matches!(
-            self.core.get_fatal_error(),
-            Some(FatalError::UnsupportedFormat { .. })
-        )
     }
 
     /// Runs everything that is due. Breaks if the process exits.
@@ -256,34 +196,22 @@ impl Process {
         context: &mut NodeContext,
     ) -> ControlFlow<()> {
         let now = context.read_clocks(environment);
-        self.finish_write(environment, context, now)?;
+        self.role
+            .finish_io(environment, context, &mut self.sample)?;
         for (_, job) in
             (self.background_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
         {
-            self.core.finish_background_job(now, job);
+            self.role.get_core_mut().finish_background_job(now, job);
         }
         if environment.load_start.is_some() {
             self.host
-                .run_ticks(environment, context, &mut self.core, now);
+                .run_ticks(environment, context, &mut *self.role, now);
             if self.next_sample_time <= environment.to_run_time(context.time) {
                 self.record_sample(environment, context);
             }
         }
-        self.core.process(now);
-        if self.pending_write.is_none() && self.core.process_idle_work(|| now) {
-            self.core.process(now);
-        }
-        if let Some(error) = self.core.get_fatal_error() {
-            if self.is_outdated() {
-                context.handle_refused_release(environment, FaultPath::ReleaseRefusedByPeer);
-            } else if !(matches!(error, FatalError::IdentitySuperseded { .. })
-                && environment.duplicated_nodes.contains(&context.id))
-            {
-                context.record_error(error);
-            }
-            return ControlFlow::Break(());
-        }
-        while let Some(job) = self.core.poll_background_job() {
+        self.role.run_core(environment, context)?;
+        while let Some(job) = self.role.get_core_mut().poll_background_job() {
             // With a job for every record, the mean must stay well below a frame.
             let exponent = if environment.options.uses_state_jobs {
                 100
@@ -293,83 +221,32 @@ impl Process {
             let duration = MAX_JOB_DURATION.mul_f64(context.rng.f64().powi(exponent));
             self.background_jobs.push((context.time + duration, job));
         }
-        self.begin_write(environment, context, now);
+        self.role.start_io(environment, context, &mut self.sample);
         self.collect_outputs(environment, context);
         self.core_timeout = self
-            .core
+            .role
+            .get_core_mut()
             .get_next_timeout()
             .map_or(Duration::MAX, |timeout| context.to_true_time(timeout));
-        if self.is_shutting_down && self.core.is_shutdown_complete() {
+        if self.is_shutting_down && self.role.get_core_mut().is_shutdown_complete() {
             context.coverage.mark_path(FaultPath::ShutdownCompleted);
             return ControlFlow::Break(());
         }
         ControlFlow::Continue(())
     }
 
-    fn begin_write(&mut self, environment: &Environment, context: &mut NodeContext, now: Now) {
-        if let Some(batch) = self.core.take_write_batch(now) {
-            let base_latency_ns = environment.options.sync_latency.as_nanos() as u64;
-            let latency_ns = context.rng.u64(base_latency_ns..=2 * base_latency_ns)
-                + batch.get_byte_count() as u64;
-            let added_latency = environment
-                .conditions
-                .get_disk_condition(context.id.0)
-                .added_sync_latency;
-            self.pending_write = Some((
-                context.time + Duration::from_nanos(latency_ns) + added_latency,
-                batch,
-            ));
-        }
-    }
-
-    fn finish_write(
-        &mut self,
-        environment: &Environment,
-        context: &mut NodeContext,
-        now: Now,
-    ) -> ControlFlow<()> {
-        if self.get_sync_time(environment) <= context.time
-            && let Some((_, mut batch)) = self.pending_write.take()
-        {
-            let is_disk_full = environment
-                .conditions
-                .get_disk_condition(context.id.0)
-                .is_full;
-            self.disk.set_full(is_disk_full);
-            if let Err(error) = self.writer.write_batch(&mut batch) {
-                assert!(
-                    is_disk_full,
-                    "a write failed without an injected fault: {error}"
-                );
-                context.coverage.mark_path(FaultPath::WriteFailed);
-                return ControlFlow::Break(());
-            }
-            self.sample.sync_count += 1;
-            self.sample.disk_bytes += batch.get_total_written_bytes();
-            self.core.handle_batch_synced(now, batch);
-        }
-        ControlFlow::Continue(())
-    }
-
     fn collect_outputs(&mut self, environment: &Environment, context: &mut NodeContext) {
-        while let Some((peer, packet)) = self.core.poll_transmit() {
-            if !self.inbound_peers.contains(&peer) && self.core.get_peer_address(peer).is_none() {
-                continue;
-            }
-            self.sample.message_count += 1;
-            self.sample.network_bytes += packet.len() as u64;
-            context.send_packet(environment, peer, packet);
-        }
-        while let Some(event) = self.core.poll_event() {
+        while let Some(event) = self.role.get_core_mut().poll_event() {
             if let Some(checker) = &environment.options.cell_checker
                 && let HostEventKind::RegionAcquired { .. } = event.kind
-                && let Some(state) = self.core.get_region_state(event.region)
+                && let Some(core) = self.role.get_node_core()
+                && let Some(state) = core.get_region_state(event.region)
             {
                 checker.count_takeover(&state);
             }
             self.host.handle_event(environment, context, event);
         }
-        while let Some((request_id, result)) = self.core.poll_response() {
+        while let Some((request_id, result)) = self.role.get_core_mut().poll_response() {
             let sender = self
                 .pending_replies
                 .remove(&request_id)
@@ -380,46 +257,10 @@ impl Process {
 
     fn record_sample(&mut self, environment: &Environment, context: &mut NodeContext) {
         let run_time = environment.to_run_time(context.time);
-        let counters = self.core.get_metrics().replication;
-        self.initial_counters.get_or_insert(counters);
-        self.sample.failover_count = counters.failover_count;
+        self.role.measure_resources(&mut self.sample);
         self.next_sample_time = run_time + SAMPLE_INTERVAL;
         self.sample.time_us = to_microseconds(run_time);
-        self.sample.data_directory_bytes = self.disk.get_used_bytes();
         self.sample.connection_count = context.count_active_peers(CONNECTION_IDLE_TIMEOUT) as u64;
         context.record_observation(Observation::Sample(self.sample.into()));
-    }
-
-    fn record_coverage(&self, context: &mut NodeContext) {
-        let metrics = self.core.get_metrics();
-        let (counters, initial) = (
-            metrics.replication,
-            self.initial_counters.unwrap_or_default(),
-        );
-        for (path, count) in [
-            (FaultPath::RejoinLagged, counters.lagging_rejoin_count),
-            (FaultPath::BlobDownloaded, counters.received_blob_bytes),
-            (FaultPath::AccountEvicted, metrics.evicted_account_count),
-            (FaultPath::AccountLoaded, metrics.loaded_account_count),
-            (FaultPath::MessageFenced, counters.fenced_message_count),
-            (
-                FaultPath::SnapshotInstalled,
-                counters.installed_snapshot_count - initial.installed_snapshot_count,
-            ),
-            (
-                FaultPath::MembershipChanged,
-                counters.membership_change_count - initial.membership_change_count,
-            ),
-            (
-                FaultPath::LogCompacted,
-                self.core
-                    .get_replication()
-                    .get_wal()
-                    .get_statistics()
-                    .checkpoint_count,
-            ),
-        ] {
-            context.coverage.add_count(path, count);
-        }
     }
 }

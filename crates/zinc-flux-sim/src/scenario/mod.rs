@@ -2,6 +2,7 @@
 
 mod random;
 mod random_faults;
+mod random_hosts;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,6 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
 use zinc_flux_cluster::Tuning;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::NodeId;
 use zinc_flux_storage::{FORMAT_VERSION, SimulatedFileSystem};
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{
@@ -39,7 +39,7 @@ pub fn simulate_workload(
         tunings: vec![tuning],
         ..SimulationOptions::default()
     };
-    if plan.workload.deployment.node_count > MAX_NODE_COUNT_WITH_DEFAULT_LOG {
+    if plan.workload.deployment.get_member_count() > MAX_NODE_COUNT_WITH_DEFAULT_LOG {
         (
             options.storage.wal_max_bytes,
             options.storage.snapshot_size_multiple,
@@ -49,7 +49,7 @@ pub fn simulate_workload(
     let cluster = start_cluster(plan, options, 0, false);
     for node in cluster.get_nodes() {
         // A node reads its log only when it starts.
-        if !restartable_nodes.contains(&node.context.id.0) {
+        if !restartable_nodes.contains(&node.context.index) {
             node.disk.set_write_only();
         }
     }
@@ -311,7 +311,7 @@ fn start_cluster(
     spare_node_count: u32,
     has_upgrade: bool,
 ) -> Cluster {
-    let node_count = plan.workload.deployment.node_count;
+    let process_count = plan.workload.deployment.get_process_count();
     let mut cluster = Cluster::new(Environment {
         generator: TickGenerator::new(plan.clone()),
         plan,
@@ -321,13 +321,14 @@ fn start_cluster(
         unrefused_finalization_count: 0,
         load_start: None,
     });
-    for id in 0..node_count + spare_node_count {
-        cluster.add_node(NodeId(id), SimulatedFileSystem::new());
+    for index in 0..process_count + spare_node_count {
+        cluster.add_process(index, SimulatedFileSystem::new());
     }
     if has_upgrade {
-        cluster.update_nodes(|node, _| node.context.max_format_version = FORMAT_VERSION);
+        cluster.update_processes(|node, _| node.context.max_format_version = FORMAT_VERSION);
     }
-    (0..node_count as usize).for_each(|index| cluster.update_node(index, Node::start_process));
+    (0..process_count as usize)
+        .for_each(|index| cluster.update_process(index, Node::start_process));
     cluster
 }
 
@@ -348,7 +349,7 @@ fn start_load(simulation: &Simulation, creation: Result<(), String>) -> bool {
 
 /// Corrects the wall clocks only if one is so far behind that its node refuses every new key.
 fn correct_lagging_clocks(environment: &mut Environment) {
-    let mut nodes = 0..environment.plan.workload.deployment.node_count;
+    let mut nodes = 0..environment.get_deployment().get_process_count();
     if nodes.any(|node| environment.conditions.get_wall_clock_step_ms(node) <= -MAX_CLOCK_LAG_MS) {
         environment.conditions = Conditions::default();
     }
@@ -356,9 +357,9 @@ fn correct_lagging_clocks(environment: &mut Environment) {
 
 /// Returns the coverage and the trace checksum.
 fn stop_cluster(cluster: &mut Cluster) -> (Coverage, u32) {
-    cluster.update_nodes(|node, environment| node.stop_process(environment, StopMode::Kill));
+    cluster.update_processes(|node, environment| node.stop_process(environment, StopMode::Kill));
     let (mut coverage, mut trace_hasher) = (cluster.coverage.clone(), crc32fast::Hasher::new());
-    for node in cluster.get_nodes() {
+    for node in cluster.get_processes() {
         coverage.merge(&node.context.coverage);
         trace_hasher.combine(&node.context.trace_hasher);
     }

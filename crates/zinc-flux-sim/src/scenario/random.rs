@@ -10,10 +10,11 @@ use zinc_flux_workload::file::{FramePhase, InitialPlacement, Waypoint};
 
 use super::Scenario;
 use super::random_faults::{add_random_faults, choose_value};
+use super::random_hosts::add_remote_hosts;
 use crate::{Action, Flood, SimulationOptions};
 
 impl Scenario {
-    /// Returns a random scenario within the fault model.
+    /// Returns a random scenario within the fault model. Every third seed has remote hosts.
     pub fn generate(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(!seed).fork();
         let mut scenario = Self::new(seed);
@@ -52,6 +53,9 @@ impl Scenario {
         scenario.has_upgrade = rng.u8(..8) == 0;
         if rng.u8(..4) > 0 {
             enable_eviction(&mut scenario, rng);
+        }
+        if seed % 3 == 2 {
+            add_remote_hosts(&mut scenario, rng);
         }
         scenario
     }

@@ -163,8 +163,8 @@ impl Contest {
             }
             // The host tries it in each tick. The retry below then learns the outcome.
             2 => {
-                let index = simulation.find_leader(region).0 as usize;
-                simulation.get_cluster().update_node(index, |node, _| {
+                let index = simulation.get_cluster().find_host(region) as usize;
+                simulation.get_cluster().update_process(index, |node, _| {
                     let hosts = node.process.iter_mut().map(|process| &mut process.host);
                     hosts.for_each(|host| host.tick_commands.push((region, command.clone())));
                 });

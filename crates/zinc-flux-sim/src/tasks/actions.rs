@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::Now;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{NodeCore, Now};
 use zinc_flux_ledger::{CheckpointMode, QuantityDefinition, RegionId};
 use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
@@ -11,9 +11,9 @@ use zinc_flux_workload::StopMode;
 
 use super::accounts::run_contests;
 use super::keys::{check_keys, send_large_reads};
-use crate::node::{Node, PhysicsFault};
+use crate::node::{Core, Input, Node, PhysicsFault};
 use crate::simulation::Simulation;
-use crate::{FaultPath, ZoneLoss};
+use crate::{FaultPath, RecordDamage, ZoneLoss};
 
 /// Something that an operator or a host does during a scenario.
 #[derive(Clone, Debug)]
@@ -48,6 +48,10 @@ pub enum Action {
     ContestAccounts,
     /// Moves a region, stops a zone, and waits until the cluster has healed.
     LoseZone(ZoneLoss),
+    /// Resets every connection of the remote host that runs the region.
+    ResetSessions(RegionId),
+    /// Damages the next record of the remote host that runs the region.
+    DamageRecord(RegionId, RecordDamage),
 }
 
 impl Action {
@@ -95,6 +99,10 @@ impl Action {
             Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
             Self::ContestAccounts => simulation.spawn_task(run_contests(simulation.clone())),
             Self::LoseZone(ref loss) => loss.perform(simulation).await,
+            Self::ResetSessions(region) => send_to_host(simulation, region, Input::SessionReset),
+            Self::DamageRecord(region, damage) => {
+                send_to_host(simulation, region, Input::RecordDamage(damage))
+            }
             Self::JoinNode(node) => simulation
                 .get_cluster()
                 .update_node(node.0 as usize, Node::start_process),
@@ -103,17 +111,18 @@ impl Action {
             }
             Self::DuplicateNode(node, duration) => duplicate_node(simulation, node, duration).await,
             Self::ResignRegion(region) => {
-                call_core(simulation, simulation.find_leader(region), |core, now| {
+                let host = simulation.get_cluster().find_host(region);
+                call_core(simulation, host, |core, now| {
                     core.resign_region(now, region)
                 });
             }
             Self::UnloadRegion(region, duration) => {
-                let node = simulation.find_leader(region);
-                call_core(simulation, node, |core, now| {
+                let host = simulation.get_cluster().find_host(region);
+                call_core(simulation, host, |core, now| {
                     core.set_region_ready(now, region, false)
                 });
                 simulation.sleep(duration).await;
-                call_core(simulation, node, |core, now| {
+                call_core(simulation, host, |core, now| {
                     core.set_region_ready(now, region, true)
                 });
             }
@@ -121,15 +130,15 @@ impl Action {
                 let fault = PhysicsFault::PanicUntil(simulation.get_run_time() + duration);
                 simulation
                     .get_cluster()
-                    .update_nodes(|node, _| inject_physics_fault(node, region, fault));
+                    .update_processes(|node, _| inject_physics_fault(node, region, fault));
                 simulation.sleep(duration).await;
             }
             Self::HangPhysics(region, duration) => {
-                let index = simulation.find_leader(region).0 as usize;
+                let index = simulation.get_cluster().find_host(region) as usize;
                 let fault = PhysicsFault::HangUntil(simulation.get_run_time() + duration);
                 simulation
                     .get_cluster()
-                    .update_node(index, |node, _| inject_physics_fault(node, region, fault));
+                    .update_process(index, |node, _| inject_physics_fault(node, region, fault));
                 simulation.sleep(duration).await;
             }
         }
@@ -148,10 +157,15 @@ fn submit_request(simulation: &Simulation, request: ControlRequest) {
     });
 }
 
-fn call_core(simulation: &Simulation, node: NodeId, call: impl FnOnce(&mut NodeCore, Now)) {
+fn send_to_host(simulation: &Simulation, region: RegionId, input: Input) {
+    let cluster = &mut *simulation.get_cluster();
+    cluster.deliver_input(cluster.time, cluster.find_host(region), input);
+}
+
+fn call_core(simulation: &Simulation, process_index: u32, call: impl FnOnce(&mut dyn Core, Now)) {
     simulation
         .get_cluster()
-        .update_node(node.0 as usize, |node, environment| {
+        .update_process(process_index as usize, |node, environment| {
             if let Some(process) = &mut node.process {
                 process.call_core(environment, &node.context, call);
             }
@@ -187,9 +201,9 @@ async fn duplicate_node(simulation: &Simulation, node: NodeId, duration: Duratio
         .disk
         .capture_image();
     simulation.sleep(COPY_AGE).await;
-    let index = simulation
-        .get_cluster()
-        .add_node(node, SimulatedFileSystem::from_image(image));
+    let index = simulation.get_cluster().get_nodes().len();
+    let process_index = simulation.plan.workload.deployment.get_process_index(node);
+    (simulation.get_cluster()).add_process(process_index, SimulatedFileSystem::from_image(image));
     simulation
         .get_cluster()
         .environment

@@ -39,7 +39,7 @@ pub(crate) async fn run_periodic_audits(simulation: Simulation) {
 /// Waits until escrow is zero or the run time reaches `deadline`, then exports a cut.
 pub(crate) async fn take_final_cut(simulation: &Simulation, deadline: Duration) {
     let load_end = simulation.plan.get_latest_load_end(
-        (simulation.get_cluster().get_nodes().iter()).map(|node| node.context.id.0),
+        (simulation.get_cluster().get_processes().iter()).map(|node| node.context.index),
     );
     tracing::debug!(?load_end, "waiting for the end of the load on every node");
     simulation.sleep_until(load_end.min(deadline)).await;

@@ -19,7 +19,7 @@ pub(crate) async fn create_world(simulation: &Simulation) -> Result<(), String> 
     let plan = &simulation.plan;
     let begin_request = ControlRequest::BeginWorld(Arc::new(WorldPlan {
         definition: plan.world.clone(),
-        node_count: plan.workload.deployment.node_count,
+        node_count: plan.workload.deployment.get_member_count(),
         initial_leaders: plan.list_requested_leaders(),
         input_checksum: plan.workload.run.seed,
     }));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zinc_flux_ledger::RegionId;
 use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
 use super::liveness::list_degraded_groups;
@@ -20,9 +21,9 @@ pub(crate) async fn inject_faults(simulation: &Simulation, enforces_fault_model:
     let mut last_damage = None;
     while let Some(timeout) = schedule.get_next_timeout() {
         simulation.sleep_until(timeout).await;
-        while let Some(action) =
-            schedule.poll_action(timeout, |_, region| simulation.find_leader(region).0)
-        {
+        while let Some(action) = schedule.poll_action(timeout, |index, region| {
+            find_owner(&simulation.get_cluster(), index, region)
+        }) {
             let cluster = &mut *simulation.get_cluster();
             if enforces_fault_model && let FaultAction::DamageDisk(node, _) = action {
                 let is_within_model = last_damage.is_none_or(|(damaged_node, time)| {
@@ -41,6 +42,19 @@ pub(crate) async fn inject_faults(simulation: &Simulation, enforces_fault_model:
     }
 }
 
+/// Returns the index of the process that the fault `fault_index` regards as the owner of `region`.
+fn find_owner(cluster: &Cluster, fault_index: usize, region: RegionId) -> u32 {
+    let environment = &cluster.environment;
+    match environment
+        .options
+        .storage_leader_faults
+        .contains(&fault_index)
+    {
+        true => (environment.get_deployment()).get_process_index(cluster.find_leader(region)),
+        false => cluster.find_host(region),
+    }
+}
+
 fn apply_action(cluster: &mut Cluster, action: FaultAction) {
     match action {
         FaultAction::Record(observation) => {
@@ -50,32 +64,33 @@ fn apply_action(cluster: &mut Cluster, action: FaultAction) {
             cluster.update_environment(|environment| environment.conditions = conditions)
         }
         FaultAction::StopNode(index, mode) => cluster
-            .update_node(index as usize, |node, environment| {
+            .update_process(index as usize, |node, environment| {
                 node.stop_process(environment, mode)
             }),
         FaultAction::StartNode(index) => cluster
-            .update_node(index as usize, |node, environment| {
+            .update_process(index as usize, |node, environment| {
                 node.start_process(environment)
             }),
         FaultAction::PauseNode(index) => {
-            cluster.update_node(index as usize, |node, _| node.is_paused = true)
+            cluster.update_process(index as usize, |node, _| node.is_paused = true)
         }
         FaultAction::ResumeNode(index) => {
-            cluster.update_node(index as usize, |node, _| node.is_paused = false)
+            cluster.update_process(index as usize, |node, _| node.is_paused = false)
         }
-        FaultAction::StealCpu(index, pauses) => cluster.update_node(index as usize, |node, _| {
-            node.steal_pauses.push(pauses.peekable())
-        }),
+        FaultAction::StealCpu(index, pauses) => cluster
+            .update_process(index as usize, |node, _| {
+                node.steal_pauses.push(pauses.peekable())
+            }),
         FaultAction::DamageDisk(index, damage) => {
-            cluster.update_node(index as usize, |node, _| node.damage_disk(damage))
+            cluster.update_process(index as usize, |node, _| node.damage_disk(damage))
         }
         FaultAction::CreateRestorePoint(index, id) => {
-            cluster.update_node(index as usize, |node, _| {
+            cluster.update_process(index as usize, |node, _| {
                 node.restore_points.insert(id, node.disk.capture_image());
             })
         }
         FaultAction::DeleteRestorePoint(index, id) => {
-            cluster.update_node(index as usize, |node, _| {
+            cluster.update_process(index as usize, |node, _| {
                 node.restore_points.remove(&id);
             })
         }

@@ -200,17 +200,15 @@ async fn check_refusals(simulation: &Simulation, region: RegionId, commands: Vec
 async fn check_credits(simulation: &Simulation, region: RegionId) {
     let has_credits = || {
         let cluster = simulation.get_cluster();
-        let processes = cluster
+        let cores = cluster
             .get_nodes()
             .iter()
-            .filter_map(|node| node.process.as_ref());
-        processes
-            .map(|process| process.core.get_credits())
-            .all(|credits| {
-                // The credits that were earned have decayed by then.
-                credits.get_credit(Duration::MAX, region, FLOOD_CALLER, 0)
-                    == Ok(Flood::ADMISSION.min_credit)
-            })
+            .filter_map(|node| node.get_core());
+        cores.map(|core| core.get_credits()).all(|credits| {
+            // The credits that were earned have decayed by then.
+            credits.get_credit(Duration::MAX, region, FLOOD_CALLER, 0)
+                == Ok(Flood::ADMISSION.min_credit)
+        })
     };
     while !has_credits() {
         simulation.sleep(PROBE_INTERVAL).await;

@@ -46,7 +46,7 @@ pub(crate) async fn run_players(simulation: &Simulation, deadline: Duration) {
         while let Some(mut request) = players.borrow_mut().poll_request(simulation.get_run_time()) {
             let is_direct = rng.f64() >= forwarding_probability;
             let node = if sends_through_followers {
-                let node_count = simulation.plan.workload.deployment.node_count;
+                let node_count = simulation.plan.workload.deployment.get_member_count();
                 let leader = simulation.find_leader(request.region);
                 NodeId((leader.0 + rng.u32(1..node_count)) % node_count)
             } else if is_direct {

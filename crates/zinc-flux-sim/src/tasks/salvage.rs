@@ -35,7 +35,7 @@ impl OperatorNetwork<'_> {
                 && !node.is_paused
                 && self.nodes.contains(&id)
             {
-                process.call_core(environment, &node.context, |core, now| {
+                process.call_node_core(environment, &node.context, |core, now| {
                     response = Some(core.handle_salvage_request(now, request)());
                 });
             }

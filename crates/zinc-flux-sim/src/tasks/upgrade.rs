@@ -22,7 +22,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Runs until the load ends.
 pub(crate) async fn run_upgrade(simulation: &Simulation) {
     let (mut rng, load_end) = (simulation.fork_rng(), simulation.plan.get_load_end());
-    let node_count = simulation.plan.workload.deployment.node_count as usize;
+    let node_count = simulation.plan.workload.deployment.get_member_count() as usize;
     let mut outdated_nodes = BTreeSet::from_iter(0..node_count);
     while simulation.get_run_time() < load_end {
         simulation
@@ -129,8 +129,8 @@ fn install_release(simulation: &Simulation, index: usize, max_format_version: u8
             node.context.max_format_version = max_format_version;
             let process = (node.process.as_ref())
                 .filter(|process| !process.is_shutting_down && !node.is_paused);
-            if process.is_some_and(|process| {
-                process.core.get_node_version().max_format_version != max_format_version
+            if process.and(node.get_core()).is_some_and(|core| {
+                core.get_node_version().max_format_version != max_format_version
             }) {
                 tracing::info!(node = index, max_format_version, "installing a release");
                 if mode == StopMode::Terminate {
