@@ -121,6 +121,16 @@ pub enum FaultPath {
     SessionStalled,
     /// The connection of a running remote host was reset.
     SessionReset,
+    /// A remote host kept its lease through a storage failover or a new connection.
+    LeaseResumed,
+    /// A lease ended without its holder's last record.
+    LeaseRevoked,
+    /// A remote host damaged a record that it sent.
+    RecordDamaged,
+    /// A storage leader refused a damaged record.
+    RecordRefused,
+    /// A record arrived after the end of its lease.
+    StaleRecordIgnored,
 }
 
 /// How often each fault path ran.

@@ -167,6 +167,10 @@ impl Member {
             (FaultPath::BlobDownloaded, counters.received_blob_bytes),
             (FaultPath::AccountEvicted, metrics.evicted_account_count),
             (FaultPath::AccountLoaded, metrics.loaded_account_count),
+            (FaultPath::LeaseResumed, metrics.resumed_lease_count),
+            (FaultPath::LeaseRevoked, metrics.revoked_lease_count),
+            (FaultPath::RecordRefused, metrics.refused_record_count),
+            (FaultPath::StaleRecordIgnored, metrics.stale_record_count),
             (FaultPath::MessageFenced, counters.fenced_message_count),
             (
                 FaultPath::SnapshotInstalled,

@@ -101,6 +101,7 @@ impl RemoteHost {
         });
         if is_damaged {
             tracing::info!(?damage, "damaged a record");
+            context.coverage.mark_path(FaultPath::RecordDamaged);
             self.record_damage = None;
         }
     }

@@ -21,7 +21,7 @@ use zinc_flux_workload::{
 use crate::cluster::{Cluster, PacketEditor};
 use crate::node::{Environment, Node};
 use crate::simulation::Simulation;
-use crate::{Action, Coverage, Flood, SimulationOptions, tasks};
+use crate::{Action, Coverage, FaultPath, Flood, SimulationOptions, tasks};
 
 /// How far a key may be dated ahead of its leader's clock.
 const MAX_CLOCK_LAG_MS: f64 = 60_000.0;
@@ -164,8 +164,16 @@ impl Scenario {
                 self.run_phases(&simulation).await;
                 stop_cluster(&mut simulation.get_cluster())
             });
+        let mut failures = list_failures(checker);
+        let [refused_count, damaged_count] = [FaultPath::RecordRefused, FaultPath::RecordDamaged]
+            .map(|path| coverage.get_count(path));
+        if refused_count > damaged_count {
+            failures.push(format!(
+                "storage refused {refused_count} records, but hosts damaged {damaged_count}"
+            ));
+        }
         Ok(Outcome {
-            failures: list_failures(checker),
+            failures,
             coverage,
             trace_checksum,
         })

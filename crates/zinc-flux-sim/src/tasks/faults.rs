@@ -7,6 +7,7 @@ use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
 use super::liveness::list_degraded_groups;
 use crate::cluster::Cluster;
+use crate::node::Node;
 use crate::simulation::Simulation;
 
 /// After this time, every leader has noticed that a node with a damaged disk stopped.
@@ -84,15 +85,21 @@ fn apply_action(cluster: &mut Cluster, action: FaultAction) {
         FaultAction::DamageDisk(index, damage) => {
             cluster.update_process(index as usize, |node, _| node.damage_disk(damage))
         }
-        FaultAction::CreateRestorePoint(index, id) => {
-            cluster.update_process(index as usize, |node, _| {
-                node.restore_points.insert(id, node.disk.capture_image());
-            })
-        }
-        FaultAction::DeleteRestorePoint(index, id) => {
-            cluster.update_process(index as usize, |node, _| {
-                node.restore_points.remove(&id);
-            })
-        }
+        FaultAction::CreateRestorePoint(index, id) => update_disks(cluster, index, id, |node| {
+            node.restore_points.insert(id, node.disk.capture_image());
+        }),
+        FaultAction::DeleteRestorePoint(index, id) => update_disks(cluster, index, id, |node| {
+            node.restore_points.remove(&id);
+        }),
+    }
+}
+
+/// Calls `update` for the process `index`. The schedule expects the owner of a region among the hosts, so
+/// the first of those stands for every storage node if the fault `fault_index` is aimed at a storage leader.
+fn update_disks(cluster: &mut Cluster, index: u32, fault_index: usize, update: impl Fn(&mut Node)) {
+    if index == 0 && (cluster.environment.options.storage_leader_faults).contains(&fault_index) {
+        cluster.update_processes(|node, _| update(node));
+    } else {
+        cluster.update_process(index as usize, |node, _| update(node));
     }
 }

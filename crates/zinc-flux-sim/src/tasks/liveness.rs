@@ -173,7 +173,7 @@ fn list_cores(cluster: &Cluster) -> impl Iterator<Item = &NodeCore> {
 /// Returns the groups without a leader whose voters are all present, rejoined and following it.
 pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
     let plan = &cluster.environment.plan;
-    let replica_count = plan.workload.deployment.node_count.min(3) as usize;
+    let replica_count = plan.workload.deployment.get_member_count().min(3) as usize;
     let is_healthy = |group| {
         list_cores(cluster)
             .filter_map(|core| core.get_replication().get_group_status(group))
