@@ -47,6 +47,10 @@ impl NodeCore {
         session: SessionId,
         packet: &[u8],
     ) -> Result<(), PacketError> {
+        // The driver learns of a session's end only from its next output.
+        if !self.context.host_sessions.is_open(session) {
+            return Ok(());
+        }
         if self.context.host_sessions.get_session(session).is_none() {
             let access_status = self.get_access_status(self.context.now.monotonic);
             if let Some(Greeting::Hello(hello)) = decode_session_packet(packet)?.pop() {

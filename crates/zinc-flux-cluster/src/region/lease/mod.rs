@@ -80,6 +80,8 @@ pub(super) struct LeaseManager {
     failed_host: Option<(HostId, Duration)>,
     /// No lease is granted before this time.
     grant_time: Duration,
+    /// The origins of the unanswered writes that need the local writer.
+    step_origins: Vec<ReplyTo>,
     pub pause_deadline: Option<Duration>,
     /// A copy of the failure history's, for the status.
     pub host_crash_count: u32,
@@ -112,6 +114,7 @@ impl LeaseManager {
             standby_time: Some(Duration::ZERO),
             failed_host: None,
             grant_time: Duration::ZERO,
+            step_origins: Vec::new(),
             pause_deadline: None,
             host_crash_count: 0,
             ended_lease: None,
@@ -133,10 +136,11 @@ impl LeaseManager {
         )
     }
 
-    /// Postpones the next grant if `request` needs the local writer.
-    pub fn observe_write(&mut self, now: Duration, request: &AnyRegionRequest) {
-        if needs_local_writer(request) {
-            self.grant_time = now + STEP_INTERVAL;
+    /// Postpones the next grant until `request` is answered, if it needs the local writer. It may wait there
+    /// for the registry, and would start anew after each grant.
+    pub fn observe_write(&mut self, reply_to: ReplyTo, request: &AnyRegionRequest) {
+        if needs_local_writer(request) && !self.step_origins.contains(&reply_to) {
+            self.step_origins.push(reply_to);
         }
     }
 
@@ -222,6 +226,11 @@ impl LeaseManager {
         self.next_timeout = None;
         self.pause_deadline.take_if(|deadline| *deadline <= now);
         self.queue.overload_meter.expire_overload(now);
+        if !self.step_origins.is_empty() {
+            (self.step_origins)
+                .retain(|&reply_to| context.inbound_requests.is_in_progress(reply_to));
+            self.grant_time = now + STEP_INTERVAL;
+        }
         if self.is_changing && server.commit_queue.count_records() == 0 {
             self.finish_change(context, server, &mut parts);
         }

@@ -67,7 +67,7 @@ impl InboundRequests {
         self.in_progress.get(&reply_to) == Some(&true)
     }
 
-    pub(super) fn is_in_progress(&self, reply_to: ReplyTo) -> bool {
+    pub(crate) fn is_in_progress(&self, reply_to: ReplyTo) -> bool {
         self.in_progress.contains_key(&reply_to)
     }
 
