@@ -197,7 +197,7 @@ impl Leadership {
         write: AnyRegionRequest,
     ) {
         if let Some(leases) = &mut self.leases {
-            leases.observe_write(reply_to, &write);
+            leases.observe_write(state, reply_to, &write);
         }
         let mut local = LocalContext::new(context, &mut self.server, state);
         let result = match (&mut self.writer, &mut self.leases) {

@@ -356,6 +356,10 @@ impl RegionServer {
         let result = match response {
             DeferredResponse::Ready(response) => Ok(response),
             DeferredResponse::Failed(error) => Err(error),
+            // A remote host has repeated it.
+            DeferredResponse::Read(AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_))) => {
+                Ok(RegionResponse::LinkSequences(state.list_link_sequences()))
+            }
             DeferredResponse::Read(request) => {
                 return answer_read(context, (state, self.term), reply_to, request);
             }

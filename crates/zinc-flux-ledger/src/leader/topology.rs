@@ -286,20 +286,9 @@ impl RegionLeader {
         accounts.iter().map(|&(id, _)| id)
     }
 
-    /// Returns each neighbor with the ID of their border, and the sequence numbers that the region has
-    /// sent to it and applied from it, including the open record.
+    /// Like [`RegionState::list_link_sequences`](crate::RegionState::list_link_sequences), including the open record.
     pub fn list_link_sequences(&self) -> Vec<(RegionId, u64, u64, u64)> {
-        let links = self.logged.links.iter();
-        links
-            .map(|link| {
-                (
-                    link.peer,
-                    link.border_id,
-                    link.outbound.counters.sequence,
-                    link.inbound.counters.sequence,
-                )
-            })
-            .collect()
+        self.logged.list_link_sequences()
     }
 
     fn select_claimed_accounts(

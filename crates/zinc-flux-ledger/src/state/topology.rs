@@ -144,6 +144,27 @@ impl RegionState {
         self.topology.phase
     }
 
+    /// Returns each neighbor with the ID of their border, and the sequence numbers that the region has
+    /// sent to it and applied from it.
+    pub fn list_link_sequences(&self) -> Vec<(RegionId, u64, u64, u64)> {
+        let links = self.links.iter();
+        links
+            .map(|link| {
+                (
+                    link.peer,
+                    link.border_id,
+                    link.outbound.counters.sequence,
+                    link.inbound.counters.sequence,
+                )
+            })
+            .collect()
+    }
+
+    /// Returns whether the region has executed the step at `position`, or a later one.
+    pub fn has_executed_step(&self, position: StepPosition) -> bool {
+        position <= self.topology.position
+    }
+
     /// Returns the topology version of the latest step that the region has executed.
     pub fn get_step_version(&self) -> u64 {
         self.topology.position.version

@@ -68,10 +68,12 @@ impl ForwardedWrites {
         request: &mut AnyRegionRequest,
         values: &mut ForwardedValues,
     ) -> WriteId {
-        use RegionPeerRequest::{Deliver, ListAccounts, TakeCut, TraceAccount, UpdateRegistry};
+        use RegionPeerRequest::{
+            Deliver, ExecuteStep, ListAccounts, TakeCut, TraceAccount, UpdateRegistry,
+        };
         let is_read = matches!(
             request,
-            Peer(Deliver(_) | TakeCut(..) | TraceAccount(_) | ListAccounts(_))
+            Peer(Deliver(_) | ExecuteStep(_) | TakeCut(..) | TraceAccount(_) | ListAccounts(_))
         );
         let write = ForwardedWrite {
             reply_to,

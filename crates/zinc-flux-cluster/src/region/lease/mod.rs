@@ -12,7 +12,7 @@ mod holder;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{HostId, RegionPhase, RegionState};
+use zinc_flux_ledger::{HostId, RegionPhase, RegionState, StepAction};
 
 pub(super) use self::event_history::EventHistory;
 use self::follower::Follower;
@@ -90,12 +90,17 @@ pub(super) struct LeaseManager {
     next_timeout: Option<Duration>,
 }
 
-fn needs_local_writer(request: &AnyRegionRequest) -> bool {
-    use RegionPeerRequest::{ConfirmRecovery, ExecuteStep};
-    matches!(
-        request,
-        AnyRegionRequest::Peer(ExecuteStep(_) | ConfirmRecovery(_))
-    )
+/// The step that closes a border is repeated until that is drained. A recall for each repetition would
+/// discard the link input that drains it.
+fn needs_local_writer(state: &RegionState, request: &AnyRegionRequest) -> bool {
+    match request {
+        AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(step)) => {
+            !(matches!(step.action, StepAction::SetClosed { .. })
+                && state.has_executed_step(step.position))
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::ConfirmRecovery(_)) => true,
+        _ => false,
+    }
 }
 
 impl LeaseManager {
@@ -138,20 +143,25 @@ impl LeaseManager {
 
     /// Postpones the next grant until `request` is answered, if it needs the local writer. It may wait there
     /// for the registry, and would start anew after each grant.
-    pub fn observe_write(&mut self, reply_to: ReplyTo, request: &AnyRegionRequest) {
-        if needs_local_writer(request) && !self.step_origins.contains(&reply_to) {
+    pub fn observe_write(
+        &mut self,
+        state: &RegionState,
+        reply_to: ReplyTo,
+        request: &AnyRegionRequest,
+    ) {
+        if needs_local_writer(state, request) && !self.step_origins.contains(&reply_to) {
             self.step_origins.push(reply_to);
         }
     }
 
-    /// Queues a write while there is no local writer.
+    /// Queues an [observed](Self::observe_write) write while there is no local writer.
     pub fn push_write(
         &mut self,
         context: &mut LocalContext,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) -> Result<(), RequestError> {
-        if needs_local_writer(&request) {
+        if self.step_origins.contains(&reply_to) {
             self.local_writes.push((reply_to, request));
             return Ok(());
         }
