@@ -292,3 +292,36 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, job: zinc-flux, instance: a }
             exp_annotations: { summary: "Peer handshakes with a fail" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_archive_late{job="zinc-flux", instance="a"}', values: 0x9 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxArchiveLate, eval_time: 9m }
+      - alertname: ZincFluxArchiveLate
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux }
+            exp_annotations: { summary: "The archive's recovery point is older than three intervals" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_archive_dropped_entries{job="zinc-flux", instance="a"}', values: 0x9 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxArchiveGap, eval_time: 9m }
+      - alertname: ZincFluxArchiveGap
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: zinc-flux }
+            exp_annotations: { summary: "The archive has lost history of accounts; run zinc-flux archive list" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_archive_gaps{job="zinc-flux", instance="a"}', values: 0x9 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxArchiveGap, eval_time: 9m }
+      - alertname: ZincFluxArchiveGap
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: zinc-flux }
+            exp_annotations: { summary: "The archive has lost history of accounts; run zinc-flux archive list" }

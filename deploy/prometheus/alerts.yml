@@ -53,6 +53,19 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The latest audit is {{ $value | humanizeDuration }} old" }
 
+      - alert: ZincFluxArchiveLate
+        expr: max by (job) (zinc_flux_archive_late) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The archive's recovery point is older than three intervals" }
+
+      # The first series rises while the archiver is down, and the second once it has returned.
+      - alert: ZincFluxArchiveGap
+        expr: >
+          max by (job) (zinc_flux_archive_dropped_entries) > 0
+          or delta(max by (job) (zinc_flux_archive_gaps)[1h:1m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The archive has lost history of accounts; run zinc-flux archive list" }
+
       - alert: ZincFluxNodeDown
         expr: max by (job) (zinc_flux_cluster_down_nodes) > 0
         for: 2m

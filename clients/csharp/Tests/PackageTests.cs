@@ -99,6 +99,7 @@ internal static class PackageTests
             Operation.Offer(7, offer: 1, toAccount: 8, give: sword, take: SelectWater(4)),
             Operation.Offer(7, offer: 2, toAccount: 8, give: SelectWater(1), take: SelectWater(2)),
             Operation.CancelOffer(7, offer: 2),
+            Operation.Memo("two offers"),
         ]);
         offers.CheckApplied(0);
         using Reply buyer = lake.Node.ReadAccount(region: 0, 8);

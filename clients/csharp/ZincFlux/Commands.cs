@@ -102,6 +102,9 @@ public readonly partial record struct Operation
     public static Operation CancelOffer(ulong account, ulong offer) =>
         CreateForAccount(OperationKind.CancelOffer, account) with { Trade = new() { Offer = offer } };
 
+    /// <summary>Gives the command a memo, which the feed and the history keep. It must be the last operation.</summary>
+    public static Operation Memo(string text) => new() { Kind = OperationKind.Memo, Reason = text };
+
     private static Operation CreateForAccount(OperationKind kind, ulong account) =>
         new() { Kind = kind, Location = Location.Account(account) };
 

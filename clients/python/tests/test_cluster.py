@@ -142,9 +142,10 @@ def test_distant_accounts_trade_transfer_and_close(client: zf.Client) -> None:
         zf.Transfer(2, 1, {"ore": 2}, [zf.Entry("sword")]),
         zf.CloseAccount(2),
     ]
-    client.execute_command(3, operations)
+    client.execute_command(3, operations, memo="sword for ore")
     wait_until(lambda: client.locate_account(1).balances == {"ore": 5})
-    assert list(client.iterate_feed(3))[-1].operations == operations
+    last_entry = list(client.iterate_feed(3))[-1]
+    assert (last_entry.operations, last_entry.memo) == (operations, "sword for ore")
     notice = zf.Notice("transfer_arrived", 1, {"ore": 2}, ["sword"], counterparty=2)
     assert [notice] in [entry.operations for entry in client.iterate_feed(0)]
     with pytest.raises(zf.RefusedError, match="is not open"):

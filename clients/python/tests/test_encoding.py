@@ -61,6 +61,7 @@ def test_every_operation_converts_to_its_json_form() -> None:
         zf.Offer(19, 20, 21, amounts, {"ore": 22}, entries[:1], entries[1:], 23),
         zf.AcceptOffer(24, 25, 26, amounts, {}, {"map": zf.OfferedEntry(b"\0\1", 3)}, entries),
         zf.CancelOffer(27, 28),
+        zf.Memo("order 7 \N{CHECK MARK}"),
     ]
     message, get_count = encode_command(7, KEY.int, operations)
     expected = TypeAdapter(list[zf.Operation]).dump_python(operations, mode="json", by_alias=True)

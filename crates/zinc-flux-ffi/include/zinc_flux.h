@@ -66,6 +66,9 @@
 // Requests the refund of the trade's `offer` of the account `location`.
 #define ZF_OPERATION_CANCEL_OFFER 13
 
+// Gives the command the memo `reason`, which the feed and the history keep. It must be the last operation.
+#define ZF_OPERATION_MEMO 14
+
 // The largest `element_count` of a quantizer.
 #define ZF_MAX_QUANTIZER_ELEMENT_COUNT (1 << 28)
 

@@ -52,6 +52,8 @@ pub const ZF_OPERATION_OFFER: u32 = 11;
 pub const ZF_OPERATION_ACCEPT_OFFER: u32 = 12;
 /// Requests the refund of the trade's `offer` of the account `location`.
 pub const ZF_OPERATION_CANCEL_OFFER: u32 = 13;
+/// Gives the command the memo `reason`, which the feed and the history keep. It must be the last operation.
+pub const ZF_OPERATION_MEMO: u32 = 14;
 
 /// A cell, an account, or the region that executes the command.
 #[repr(C)]
@@ -228,6 +230,7 @@ unsafe fn convert_operation(operation: &ZfOperation) -> CallResult<Operation> {
             account: location.to_account()?,
             offer: OfferId(borrow_trade()?.offer),
         },
+        ZF_OPERATION_MEMO => Operation::Memo(copy_text("reason", operation.reason)?),
         kind => {
             return Err(Failure::from_invalid(format!(
                 "operation kind {kind} is unknown"

@@ -162,6 +162,8 @@ public enum OperationKind : uint
     AcceptOffer = 12,
     /// <summary>Requests the refund of the trade's <c>offer</c> of the account <c>location</c>.</summary>
     CancelOffer = 13,
+    /// <summary>Gives the command the memo <c>reason</c>, which the feed and the history keep. It must be the last operation.</summary>
+    Memo = 14,
 }
 
 public enum TopologyKind : uint

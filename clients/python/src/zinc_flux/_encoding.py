@@ -187,6 +187,7 @@ _LAYOUTS: list[tuple[type[Any], dict[str, _Field]]] = [
         | {"give_entries": _OFFERED_ENTRIES, "take_entries": _ENTRIES},
     ),
     (types.CancelOffer, {"account": _DECIMAL, "offer": _DECIMAL}),
+    (types.Memo, {"text": _KEY}),
 ]
 
 

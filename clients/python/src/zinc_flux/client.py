@@ -38,7 +38,7 @@ from .models import (
     RegionList,
     StateEntry,
 )
-from .operations import Operation
+from .operations import Operation, append_memo
 from .topology import ChangeProgress, NewBorder, NewRegion, Topology, encode_region
 from .upgrade import RestartCheck, RestartPlan, UpgradeStatus
 
@@ -124,17 +124,28 @@ class Client:
         self.close()
 
     def execute_command(
-        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+        self,
+        region: int,
+        operations: Iterable[Operation],
+        *,
+        key: UUID | None = None,
+        memo: str | None = None,
     ) -> CommandResult:
         """Executes `operations` atomically and at most once per `key`, which defaults to a new one.
 
-        After any `ZincFluxError` except `OutcomeUnknownError`, this call had no effect.
+        The feed and the history keep `memo`. After any `ZincFluxError` except
+        `OutcomeUnknownError`, this call had no effect.
         """
         self._check_may_wait()
-        return self.submit_command(region, operations, key=key).result()
+        return self.submit_command(region, operations, key=key, memo=memo).result()
 
     def submit_command(
-        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+        self,
+        region: int,
+        operations: Iterable[Operation],
+        *,
+        key: UUID | None = None,
+        memo: str | None = None,
     ) -> Future[CommandResult]:
         """Starts `execute_command` and returns its future, which cannot be cancelled.
 
@@ -142,14 +153,23 @@ class Client:
         unless `region` has fewer than 256.
         """
         future: Future[CommandResult] = create_future()
+        if memo is not None:
+            operations = append_memo(operations, memo)
         self._get_worker().submit_command(prepare_command(region, key, operations), future)
         return future
 
     async def execute_command_async(
-        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+        self,
+        region: int,
+        operations: Iterable[Operation],
+        *,
+        key: UUID | None = None,
+        memo: str | None = None,
     ) -> CommandResult:
         """Is `execute_command` for asyncio. A cancelled call may still take effect."""
         future: asyncio.Future[CommandResult] = asyncio.get_running_loop().create_future()
+        if memo is not None:
+            operations = append_memo(operations, memo)
         self._get_worker().submit_command(prepare_command(region, key, operations), future)
         return await future
 

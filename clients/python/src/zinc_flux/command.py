@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from uuid import UUID
 
 from ._keys import generate_consecutive_key
-from .operations import Operation
+from .operations import Operation, append_memo
 
 _set_field = object.__setattr__
 
@@ -24,11 +24,18 @@ class Command:
     key: UUID
 
     def __init__(
-        self, region: int, operations: Sequence[Operation], key: UUID | None = None
+        self,
+        region: int,
+        operations: Sequence[Operation],
+        key: UUID | None = None,
+        *,
+        memo: str | None = None,
     ) -> None:
         self._key: UUID | int
         _set_field(self, "region", region)
-        _set_field(self, "operations", operations)
+        _set_field(
+            self, "operations", operations if memo is None else append_memo(operations, memo)
+        )
         _set_field(self, "_key", generate_consecutive_key(region) if key is None else key)
 
     def __getstate__(self) -> dict[str, Any]:

@@ -187,6 +187,7 @@ class FeedEntry(BaseModel):
     caller: str
     operations: list[Operation]
     refusal: str | None = None
+    memo: str | None = None
 
 
 class SkippedRange(BaseModel):

@@ -1,5 +1,6 @@
 """The steps of a command. Amounts are Python integers and are sent as decimal strings."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
@@ -184,6 +185,14 @@ class CancelOffer:
 
 
 @dataclass
+class Memo:
+    """Another form of a command's `memo`. It may only follow all other operations."""
+
+    text: str
+    type: Literal["memo"] = field(default="memo", repr=False)
+
+
+@dataclass
 class Notice:
     """Appears only in the feed: `event` happened to `account`, and credited it these assets."""
 
@@ -198,6 +207,11 @@ class Notice:
 
 _LocalOperation = Move | Source | Sink | RequireAccount | Get | Put | Delete | CloseAccount
 Operation = Annotated[
-    _LocalOperation | Carry | Transfer | Offer | AcceptOffer | CancelOffer | Notice,
+    _LocalOperation | Carry | Transfer | Offer | AcceptOffer | CancelOffer | Memo | Notice,
     Field(discriminator="type"),
 ]
+
+
+def append_memo(operations: Iterable[Operation], memo: str) -> list[Operation]:
+    """Returns the operations of a command with `memo`."""
+    return [*operations, Memo(memo)]

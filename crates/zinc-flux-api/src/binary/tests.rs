@@ -27,6 +27,7 @@ fn build_command_with_every_operation() -> Command {
         {"type": "accept_offer", "account": "19", "from_account": "20", "offer": "21", "give": amounts, "take": {},
          "give_entries": {"map": {"version": 3, "value": "AAEC"}}, "take_entries": entries},
         {"type": "cancel_offer", "account": "22", "offer": "23"},
+        {"type": "memo", "text": "order 24"},
     ]))
 }
 

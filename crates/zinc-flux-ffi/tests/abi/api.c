@@ -381,7 +381,8 @@ static void test_trade(const ZfNode* node) {
       {.kind = ZF_OPERATION_CANCEL_OFFER, .location = seller},
       {.kind = ZF_OPERATION_OFFER, .location = seller, .destination = buyer},
       {.kind = ZF_OPERATION_ACCEPT_OFFER, .location = buyer, .destination = seller},
-      {.kind = ZF_OPERATION_CLOSE_ACCOUNT, .location = buyer}};
+      {.kind = ZF_OPERATION_CLOSE_ACCOUNT, .location = buyer},
+      {.kind = ZF_OPERATION_MEMO, .reason = "sale 9"}};
   for (size_t index = 1; index < 5; ++index) {
     operations[index].value = (const uint8_t*)trades[index - 1];
     operations[index].value_length = sizeof(ZfTrade);
@@ -393,7 +394,7 @@ static void test_trade(const ZfNode* node) {
   ZfTick* tick = begin_tick(node, 1);
   apply_operations(node, tick, operations, 5);
   check_offer(tick, buyer.id);
-  apply_operations(node, tick, &operations[5], 2);
+  apply_operations(node, tick, &operations[5], 3);
   uint64_t balance = 0;
   CHECK_OK(zf_tick_get_balances(tick, kAccount, &balance, 1));
   CHECK(balance == 9);

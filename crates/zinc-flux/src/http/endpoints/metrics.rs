@@ -71,6 +71,7 @@ pub async fn get_metrics(
         register_cluster_metrics(&mut registry, &status);
         register_host_metrics(&mut registry, &status);
         register_overload_metrics(&mut registry, &status);
+        register_archive_metrics(&mut registry, status.archive.as_ref());
         register_quantity_metrics(&mut registry, status.last_audit);
     }
     let (mut text, mut process_registry) = (String::new(), Registry::with_prefix("process"));
@@ -211,6 +212,20 @@ fn register_audit_metrics(registry: &mut Registry, audit: &Audit) {
         ("audit_timestamp_seconds", "When the latest audit began", audit.unix_time_ms / 1000),
         ("audit_violations", "Failed checks in the latest audit", audit.violation_count),
         ("audit_missing_regions", "Regions without a report, up to 16", audit.missing_regions.len() as u64),
+    ]);
+}
+
+/// Without an archive, every series is 0.
+#[rustfmt::skip]
+fn register_archive_metrics(registry: &mut Registry, archive: Option<&zinc_flux_api::ArchiveStatus>) {
+    let archive = archive.cloned().unwrap_or_default();
+    register_gauges(registry, &[
+        ("archive_recovery_point_timestamp_seconds", "The time of the latest cut that the archive can restore", archive.recovery_point_unix_ms.unwrap_or(0) / 1000),
+        ("archive_recovery_point_age_seconds", "The time since that cut, or since the archiver's start", archive.age_s),
+        ("archive_late", "Whether that age exceeds three intervals and two minutes", archive.is_late().into()),
+        ("archive_gaps", "Gaps in the archived history", archive.gap_count),
+        ("archive_retained_bytes", "History that the archive has not acknowledged, in one replica of each region", archive.retained_bytes),
+        ("archive_dropped_entries", "Unacknowledged history entries that regions have dropped", archive.dropped_entry_count),
     ]);
 }
 

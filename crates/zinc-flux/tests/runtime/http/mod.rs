@@ -1,6 +1,7 @@
 //! The HTTP API, through plain requests and through the Rust client.
 
 mod access;
+mod account_history;
 mod client;
 mod clocks;
 mod commands;
