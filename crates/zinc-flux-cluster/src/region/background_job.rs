@@ -5,6 +5,7 @@ use zinc_flux_ledger::RegionId;
 
 use super::account_jobs::{AccountJob, AccountJobs};
 use super::apply_jobs::ApplyJob;
+use super::lease::ValidationJob;
 use super::snapshot_jobs::SnapshotJob;
 use super::state_jobs::StateJob;
 use crate::control::ControlJob;
@@ -31,6 +32,7 @@ pub(super) enum JobKind {
     Apply(ApplyJob),
     Snapshot(SnapshotJob),
     State(StateJob),
+    Validation(ValidationJob),
 }
 
 impl AccountJobs {
@@ -77,6 +79,9 @@ impl BackgroundJob {
         match &self.0 {
             JobOwner::Region(RegionJob(JobKind::Account(job))) => job.get_class(),
             JobOwner::Region(RegionJob(JobKind::Apply(_))) => JobClass::Apply,
+            JobOwner::Region(RegionJob(JobKind::Snapshot(job))) if job.is_for_host() => {
+                JobClass::State
+            }
             JobOwner::Region(RegionJob(JobKind::Snapshot(_)))
             | JobOwner::Store(_)
             | JobOwner::Upload(_) => JobClass::Bulk,
@@ -102,6 +107,7 @@ impl BackgroundJob {
             JobKind::Apply(job) => job.run(),
             JobKind::Snapshot(job) => job.encode(),
             JobKind::State(job) => job.run(),
+            JobKind::Validation(job) => job.run(),
         }
     }
 }

@@ -28,7 +28,7 @@ use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
-use super::lease::{EventHistory, ReplicaParts};
+use super::lease::{EventHistory, ReplicaParts, ValidationJob};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::state_jobs::StateJobs;
 use super::takeover::{TakeoverBudget, is_large_region};
@@ -75,6 +75,7 @@ pub(super) struct SharedResources {
     pub cut_retention: CutRetention,
     pub snapshot_jobs: SnapshotJobs,
     pub state_jobs: StateJobs,
+    pub validation_jobs: VecDeque<ValidationJob>,
     snapshot_pacer: SnapshotPacer,
     takeover_budget: TakeoverBudget,
 }
@@ -393,6 +394,10 @@ impl Replica {
         self.sweep_accounts(context, evicted);
         if let Some(writer) = self.get_writer_mut() {
             (writer.writes.state_gate).set_packed_accounts(accounts, evicts_accounts);
+        } else if let Some(leases) =
+            (self.leadership.as_mut()).and_then(|leadership| leadership.leases.as_mut())
+        {
+            leases.set_packed_accounts(accounts, evicts_accounts);
         }
     }
 
@@ -506,6 +511,7 @@ impl Replica {
                 events: &self.event_history,
                 failures: &mut self.failures,
                 snapshot_jobs: &mut shared.snapshot_jobs,
+                validation_jobs: &mut shared.validation_jobs,
             };
             leases.advance(context, server, writer, parts);
         }

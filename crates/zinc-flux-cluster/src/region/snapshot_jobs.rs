@@ -39,6 +39,11 @@ pub(super) struct SnapshotJob {
 }
 
 impl SnapshotJob {
+    /// Returns whether the region may be waiting for this snapshot to reach its next host.
+    pub fn is_for_host(&self) -> bool {
+        matches!(self.snapshot_use, SnapshotUse::Host(..))
+    }
+
     /// Does the job's work, unless it is done. It needs no lock.
     pub fn encode(&mut self) {
         let result = self.snapshot.encode_with_blobs();

@@ -49,6 +49,7 @@ pub struct TestHost {
     /// Changes each packet that the host sends.
     pub packet_filter: Option<PacketFilter>,
     pub events: Vec<HostEvent>,
+    pub received_byte_count: usize,
 }
 
 /// What the hosts have observed of one region.
@@ -230,6 +231,7 @@ impl TestCluster {
                     core.handle_peer_disconnected(now, NodeId(node));
                     return false;
                 };
+                host.received_byte_count += packet.len();
                 core.handle_packet(now, NodeId(node), packet.into())
                     .unwrap();
             }

@@ -284,6 +284,10 @@ impl RegionHost {
                 }
             }
             JobKind::Snapshot(job) => job.finish(context),
+            JobKind::Validation(mut job) => {
+                job.run();
+                self.replicas.mark_dirty(job.region);
+            }
             JobKind::State(job) => {
                 let region = job.region;
                 if let Some(replica) = self.replicas.get_mut(region) {
@@ -296,7 +300,12 @@ impl RegionHost {
     }
 
     pub fn poll_background_job(&mut self, context: &mut Context) -> Option<RegionJob> {
-        let state_job = self.shared.state_jobs.poll_job().map(JobKind::State);
+        let state_job = (self
+            .shared
+            .validation_jobs
+            .pop_front()
+            .map(JobKind::Validation))
+        .or_else(|| self.shared.state_jobs.poll_job().map(JobKind::State));
         let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
         let job = (state_job.or_else(poll_snapshot_job))
             .or_else(|| self.poll_account_job(context).map(JobKind::Account));

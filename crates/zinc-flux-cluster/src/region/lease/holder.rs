@@ -3,16 +3,18 @@
 //! Invariant: a host's record is proposed only if its epoch is that of the last lease event in this
 //! leader's log, its sequence is the next, and the validator accepts it. No clock affects this.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    ForwardedValues, HostId, Lease, RecordValidator, RegionState, ValidationError,
+    ForwardedValues, HostId, Lease, RegionState, ValidatedRecord, ValidationError,
 };
 use zinc_flux_replication::LogId;
 
 use super::event_history::EventHistory;
 use super::forwarded_writes::ForwardedWrites;
+use super::validation::Validation;
 use crate::context::Context;
 use crate::host_sessions::SessionId;
 use crate::message::get_group_id;
@@ -25,7 +27,6 @@ use crate::region::failure::TickFailure;
 use crate::region::local_context::LocalContext;
 use crate::region::server::RegionServer;
 use crate::region::write_queue::WriteQueue;
-use crate::region::writer::build_ledger_config;
 use crate::region::writer_context::{OutgoingRecord, Urgency};
 
 /// How long a lease survives without a session: after that has closed, and in a new leader's term.
@@ -95,9 +96,9 @@ pub(super) struct Holder {
     session: Option<SessionId>,
     /// Whether the host has been active in this leader's term.
     pub is_confirmed: bool,
-    /// The messages that have arrived since the last `advance`.
-    inbox: Vec<HolderMessage>,
-    validator: RecordValidator,
+    /// The messages that have arrived since the last `advance`, or wait behind a validation job.
+    inbox: VecDeque<HolderMessage>,
+    pub validation: Validation,
     values: ForwardedValues,
     /// The latest view that `values` includes.
     view_version: Option<LogId>,
@@ -125,8 +126,8 @@ impl Holder {
             phase: Phase::Detached(now + FAILOVER_TIMEOUT),
             session: None,
             is_confirmed: false,
-            inbox: Vec::new(),
-            validator: RecordValidator::new(state, build_ledger_config(&context.config)),
+            inbox: VecDeque::new(),
+            validation: Validation::new(&context.config, state),
             values: ForwardedValues::default(),
             view_version: None,
             writes: ForwardedWrites::new(context.random.u64(..)),
@@ -220,11 +221,25 @@ impl Holder {
         server: &mut RegionServer,
         (state, events): (&ReplicaState, &EventHistory),
     ) -> Option<HolderOutcome> {
-        let mut messages = std::mem::take(&mut self.inbox).into_iter();
-        while let Some(message) = messages.next() {
-            if let Err(outcome) = self.handle_message(context, server, (state, events), message) {
-                self.inbox.extend(messages);
-                return Some(outcome);
+        while let Some(message) = self.inbox.pop_front() {
+            let result = match message {
+                // The host answers each `Resume`, so it may send a record twice.
+                HolderMessage::Append(mut append)
+                    if self.is_active() && append.sequence > self.sequence =>
+                {
+                    let Some(result) = self.poll_validation(context, server, &mut append) else {
+                        self.inbox.push_front(HolderMessage::Append(append));
+                        break;
+                    };
+                    (result.and_then(|record| {
+                        self.append_record(context, server, state, *append, record)
+                    }))
+                    .map_err(HolderOutcome::Ended)
+                }
+                message => self.handle_message(context, server, (state, events), message),
+            };
+            if result.is_err() {
+                return result.err();
             }
         }
         let (now, session) = (
@@ -285,12 +300,6 @@ impl Holder {
                     return end_lease(EndCause::Unresumable);
                 }
             }
-            // The host answers each `Resume`, so it may send a record twice.
-            (_, HolderMessage::Append(append)) if append.sequence <= self.sequence => {}
-            (Phase::Active, HolderMessage::Append(append)) => {
-                let result = self.append_record(context, server, state, *append);
-                return result.map_err(HolderOutcome::Ended);
-            }
             (Phase::Active, HolderMessage::Respond(outcomes)) => {
                 let record = self.build_outgoing_record(outcomes);
                 server.append_record(context, record);
@@ -327,27 +336,38 @@ impl Holder {
         }
     }
 
+    /// Returns `None` while a job validates the record.
+    fn poll_validation(
+        &mut self,
+        context: &Context,
+        server: &RegionServer,
+        append: &mut Append,
+    ) -> Option<Result<ValidatedRecord, EndCause>> {
+        if self.validation.is_running() {
+            return None;
+        } else if let Err(cause) = self.check_append(server, append) {
+            return Some(Err(EndCause::Refused(cause)));
+        }
+        self.permit_view_values(context);
+        let result = (self.validation).poll_result(&context.config, append, &self.values)?;
+        Some(result.map_err(|error| match error {
+            // The value may be from the previous leader, or from the later view of another node.
+            ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
+                EndCause::Unresumable
+            }
+            error => EndCause::Refused(error.to_string()),
+        }))
+    }
+
     fn append_record(
         &mut self,
         context: &mut Context,
         server: &mut RegionServer,
         state: &ReplicaState,
         append: Append,
+        validated: ValidatedRecord,
     ) -> Result<(), EndCause> {
-        self.check_append(server, &append)
-            .map_err(EndCause::Refused)?;
-        self.permit_view_values(context);
-        let timing = (append.tick.as_ref()).map(|tick| (tick.next_tick_delay, tick.cost));
-        let report = append.tick.map(|tick| tick.report);
-        let validated = (self.validator)
-            .validate_record(&append.record, &append.tags, report, &self.values)
-            .map_err(|error| match error {
-                // The value may be from the previous leader, or from the later view of another node.
-                ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
-                    EndCause::Unresumable
-                }
-                error => EndCause::Refused(error.to_string()),
-            })?;
+        let timing = (append.tick).map(|tick| (tick.next_tick_delay, tick.cost));
         if let Some((output, (delay, cost))) = validated.tick_output.zip(timing) {
             let period = (state.get_tick_rate().get_period()).div_f64(context.config.clock_rate);
             self.next_tick_time = context.now.monotonic + delay.min(period);

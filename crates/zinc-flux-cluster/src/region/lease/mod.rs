@@ -8,15 +8,19 @@ mod event_history;
 mod follower;
 mod forwarded_writes;
 mod holder;
+mod validation;
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{HostId, RegionPhase, RegionState, StepAction};
+use zinc_flux_ledger::{HostId, PackedAccounts, RegionPhase, RegionState, StepAction};
 
 pub(super) use self::event_history::EventHistory;
 use self::follower::Follower;
 use self::holder::{EndCause, Holder, HolderOutcome};
+pub(super) use self::validation::ValidationJob;
 use super::apply_jobs::ReplicaState;
 use super::failure::{FailureHistory, TickFailure};
 use super::local_context::LocalContext;
@@ -54,6 +58,7 @@ pub(super) struct ReplicaParts<'a> {
     pub events: &'a EventHistory,
     pub failures: &'a mut FailureHistory,
     pub snapshot_jobs: &'a mut SnapshotJobs,
+    pub validation_jobs: &'a mut VecDeque<ValidationJob>,
 }
 
 /// The part of a storage leader that leases its region to remote hosts.
@@ -258,8 +263,21 @@ impl LeaseManager {
         self.host_crash_count = parts.failures.count_host_crashes();
         self.report_commits(context, server, (parts.state, parts.events));
         if let Some(holder) = &mut self.holder {
+            parts
+                .validation_jobs
+                .extend(holder.validation.new_job.take());
             let timeout = holder.forward_input(context, server, parts.state, &mut self.queue);
+            let sweep_time = holder
+                .validation
+                .sweep_accounts(context.get_writer_resources());
             self.schedule_advance(timeout);
+            self.schedule_advance(sweep_time);
+        }
+    }
+
+    pub fn set_packed_accounts(&mut self, accounts: Arc<PackedAccounts>, evicts_accounts: bool) {
+        if let Some(holder) = &mut self.holder {
+            holder.validation.packed_accounts = Some((accounts, evicts_accounts));
         }
     }
 
@@ -504,6 +522,7 @@ impl LeaseManager {
             if let Some(session) = context.host_sessions.find_session(holder.host) {
                 self.send_revocation(context, parts.state, session, holder.epoch);
             }
+            context.account_cache.forget_leader(server.region);
             context.account_jobs.drop_value(holder);
         }
         context.host_sessions.has_lease_change = true;
@@ -581,6 +600,7 @@ impl LeaseManager {
     pub fn redirect_requests(mut self, context: &mut Context, server: &RegionServer) {
         if let Some(mut holder) = self.holder {
             holder.end_lease(context, server);
+            context.account_cache.forget_leader(server.region);
             context.account_jobs.drop_value(holder);
         }
         if let Some(follower) = self.follower {
