@@ -1,6 +1,6 @@
 # Remote hosts
 
-This is a design with a measured data path. None of it is in the product. Paths omit `crates/zinc-flux-` and `src/`.
+Paths omit `crates/zinc-flux-` and `src/`.
 
 ## Problem
 
@@ -67,95 +67,78 @@ changed *credit* creates units in the world. Validation must therefore cover eve
 
 ### One leader, in two halves
 
-`Leadership` in cluster `region/leadership.rs` splits along a line that it almost has.
-
-| Type | Holds | Runs on |
+| Type, in cluster `region/` | Holds | Runs on |
 |---|---|---|
-| `RegionWriter` | `RegionLeader`, `LinkInbox`, `TickSchedule`, and `WriteExecutor` with its queue, gates, `MessageRouter` and `CellReads` | The lease holder; otherwise the Raft leader |
-| `RegionServer` | `CommitQueue`, `LinkExchange`, `ReadQueue`, `ChangeTracker`, the transmitting part of `DeliverySender`, `Handover` | The Raft leader |
+| `RegionWriter` | `RegionLeader`, `TickSchedule`, and `WriteExecutor` with its queue and gates | The lease holder; otherwise the Raft leader |
+| `RegionServer` | `CommitQueue`, `LinkExchange`, reads, change streams, the transmission of deliveries, `Handover` | The Raft leader |
+| `LeaseManager` | The holder, the host that is prepared next, and the writes that wait for either | A Raft leader with the storage role |
 
-`Leadership` becomes a `RegionServer` and a `Writer::Local(RegionWriter)` or `Writer::Leased(Lease)`. Embedded mode always has the first. So does a storage node
-while no host holds the region: it executes commands and arrivals, and never ticks. Local halves call each other directly, without encoding or validation.
-
-`RegionWriter` gets no `Context` and no `RegionState`. It takes a `WriterContext` (time, the group's time range, configuration, view, format version, slices,
-credits, account jobs, metrics) and this trait:
-
-| `WriterOutput` method | Local | Remote |
-|---|---|---|
-| `append_record(record, tick, responses, urgency)` | `CommitQueue::propose_record` | `Append` |
-| `respond(reply_to, result)`, for refusals that no record backs | `Context::respond` | `Append` without a record |
-| `send_request(request) -> RequestId`, to the registry or the directory | `send_request_as` | `Request` |
-
-Of the committed state the writer now reads only the pointer version, the epoch, the tick and whether a state is loaded. `CommitProgress` carries the first three,
-with the count and the size of the uncommitted records. The fourth comes from the leader's own table.
-
-In the ledger, `LinkInbox` takes over what `collect_input` reads from each `LinkSession`: received transfers, the acknowledgement, the halo and halt causes, plus the
-marker and the peer registry. `collect_input`, `has_urgent_input`, `apply_urgent_input` and `drain_closed_links` take it instead of the exchange.
-`SealedTick::finish` returns the `TickOutput` instead of pushing it.
+A writer sees its process only through the trait `WriterContext`. `LocalContext` calls the server directly, without encoding or validation, and
+`RemoteContext` sends messages. An embedded node always has a local writer. So does a storage node while no host holds the region: it executes commands and
+arrivals, and never ticks. `HostCore`, in `remote_host/`, is a second sans-IO core with sessions and a `RegionWriter` per lease. `Tick`, `Batch` and `Kernel` are the same in both modes.
 
 ### Where everything flows
 
 | Traffic | Path |
 |---|---|
-| Frames | Between storage leaders, exactly as today. The receiver drains its inbox into `Input`: at once for urgent input or a host of 10 Hz or more, otherwise 25 ms before the host's tick |
-| Commands from clients | Any storage node, the storage leader (token, limits, credit), `Write`, the host, `Append`, commit, reply. One round trip more than today; not measured |
-| Commands inside a tick | Unchanged, on the host |
-| A host's own requests | `Request` to a storage node, which routes it like any other, with the host token's caller |
-| Reads, feeds, change streams, cuts, backups | The storage leader's committed state, with ReadIndex. They never involve a host, except a cell read that needs a checkpoint, which is a write |
-| Topology steps, evacuation, `ConfirmRecovery` | Storage recalls the lease, runs them locally, and grants it again |
+| Frames | Between storage leaders, as in embedded mode. The receiver forwards them as `Input`: at once if they are urgent or the host's tick is within 100 ms |
+| Commands from clients | Any storage node, the storage leader (token, limits, credit), `Write`, the host, `Append`, commit, reply |
+| Commands inside a tick | On the host |
+| A host's own requests | `Request` to a storage node, which routes it like any other. Tokens, members and recoveries need the scope `admin` |
+| Reads, feeds, change streams, cuts, backups | The storage leader's committed state. They involve a host only for a marker, or for a cell read that needs a checkpoint |
+| Topology steps | Storage recalls the lease, runs them locally, and grants it again |
 
-### Connections and messages
+A leader forwards half a caller's minimum credit per region at a time, so a backlog waits in its own queue, whose credits and turns control an overload. A write that waits
+for the registry leaves that window after 250 ms.
 
-A host dials the peer port of each storage node that leads one of its regions, with server-authenticated TLS (ALPN `zinc-flux-host`), and presents a token of scope `host`.
-It needs only the authority's certificate, as clients do. Packets are those of `Outbox`, with their checksum. One connection is one *session*: messages are
-ordered, none is retransmitted within it, and a queue that overflows closes it. `HostId` is a random 64-bit number per process, so a restart is a new host.
+### Sessions
 
-| Host to storage | Contents |
-|---|---|
-| `Hello` | World ID, format versions, token, `HostId`, name, build label, zone, capacity in cores |
-| `Report` | Each second, to one node: tick cost and lateness per region, ready regions, whether it drains |
-| `Resume` | Region, epoch, the first and last sequence that it retains |
-| `Append` | Region, epoch, sequence, record, its CRC-32 from the seal, input tags, responses by `WriteId`, urgency. For a tick: halos, link conditions, the delay to the next one |
-| `TickFailed` | Region, epoch, tick, panic or hang |
-| `Release` | Region, epoch, last sequence; after a field checkpoint |
-| `Request`, `ReadBlob`, `RefreshInput`, `Pong` | |
+A host keeps one *session* with every storage node, over server-authenticated TLS on the peer port, with a token of scope `host`. Messages (`message/host.rs`) are ordered, and none is
+retransmitted within a session. `HostId` is random per process, so a restart is a new host. A session ends when the node's view lacks its token. A host's view has no tokens.
 
-| Storage to host | Contents |
-|---|---|
-| `Welcome`, `View` | The storage nodes' addresses, the host's assignments with their leaders, and what `ViewGate` needs |
-| `Prepare` | Region, and a snapshot's manifest and data at a log index |
-| `Grant` | Region, epoch, the records after that index, `HistoryContext`, the pause deadline |
-| `Resumed` | Region, epoch, the next expected sequence |
-| `Input` | Region, epoch, and per link: base and last sequence, lanes, parcels, acknowledgement, halo, tag. The marker and registry |
-| `Write` | Region, epoch, `WriteId`, `AnyRegionRequest`, whether it is resent |
-| `Committed` | Region, epoch, sequence, `CommitProgress`, and the host events of those records |
-| `Recall`, `Revoked` | Region, epoch, reason; the second with the last sequence that will commit, if that is known |
-| `Response`, `Blob`, `Redirect`, `Ping`, `TimeRange` | |
+The first design let a host dial only the leaders of its regions, find a new leader itself, and report through storage nodes to a directory that stored the assignments. With a session
+to every node, which costs 1,200 connections for 200 hosts and six nodes, all three disappear:
 
-`Committed` rides on the next `Input` or `Write`, or leaves after 20 ms. The prototype woke a host for each, and for each frame. A busy host should poll its socket at the
-start of a frame instead, as `transport/polling.rs` does. A storage node forwards at most one credit window of `Write` per region, so overload control stays there.
+- **Leaders initiate everything.** A host never looks for a leader, and obeys the highest term.
+- **Hosts send `Offer(region, rank, held epoch)` to every node.** That is all that a leader knows about the assignment, so **a takeover needs no directory.**
+- **The directory's leader has a session with every host.** It sends each its regions, stores nothing, and rebuilds its table from the offers.
+
+A host that owes a tick, or the answer to a write or to urgent input, is pinged after 50 ms of silence, and its session ends after 150 ms more. Any other is pinged every second, with a timeout of 3 s.
+The network thread answers, so a slow tick is no silence, and `open_tick_timeout` covers hangs. A node whose own timer fires late waits another 50 ms, once.
 
 ### Lease
 
-`Event::Lease { holder: Option<HostId> }` is a record of its own. Its log index is the **epoch**. `RegionState` stores the holder, the epoch and the number of
+`Event::Lease(holder)` is a record of its own. Its log index is the **epoch**. `RegionState` stores the holder, the epoch and the number of
 records since, which is the **sequence**. While a lease exists, every record of the group comes from its holder, so records need no further bytes.
-The event needs the upgrade gate, and a restore, an import and a salvage clear the lease.
 
 **Invariant: a storage leader proposes a host's record only if its epoch is that of the last lease event in the leader's log, and its sequence is the next.** No clock affects this.
 
-| Transition | Steps |
+Every grant takes one path. The best offer's host *follows* the log: it gets a snapshot, answers `Prepared`, and then gets each committed record. The present writer stops, one event names the
+successor, and `Grant` leaves when that has committed.
+
+| Transition | The present writer stops because |
 |---|---|
-| Grant | The local writer checkpoints and stops, as in `Handover`. The leader proposes the event, and sends `Grant` when it has committed. The host builds `RegionLeader::new`, and emits `RegionAcquired` with the epoch as its term |
-| Planned move | `Prepare` to the successor while the holder still ticks. When it reports ready: `Recall`, the holder's `RegionReleased`, checkpoint and `Release`, then one event that names the successor. The pause is two commits and the tail's replay. After 1 s without `Release`, revoke |
-| Revocation | The leader stops accepting, proposes the event for the successor or for nobody, and continues after its commit. Accepted records precede it and commit. Unanswered writes run again on the next writer, where their keys deduplicate them. `LinkExchange` is created anew, because the host took uncredited input |
-| Storage failover | The new leader finds the lease, creates no writer, and waits 200 ms for `Resume`. The host tries the other replicas at once, resends from the expected sequence, and has kept ticking, up to 64 records. Responses are not resent, since their origins retry |
+| Grant | The local writer appends a checkpoint |
+| Planned move | A host offers a strictly better rank. The holder gets `Recall`, appends a checkpoint and sends `Release`. After 1 s without it, the lease is revoked |
+| Revocation | The session has been closed for 20 ms, a tick has hung, or a record was refused. Accepted records precede the event and commit. Without a prepared successor after 50 ms, the event names nobody |
+| Storage failover | It does not stop. The new leader finds the lease, and sends `Resume` with the next sequence if the host has a session within 200 ms. The host has kept ticking, up to 64 records, and resends them |
 
-A closed session revokes at once unless the host reconnects within 20 ms. Silence counts only while something is due: a tick is 50 ms late, or a `Write` or urgent
-`Input` is unanswered. The leader then pings, and revokes after 150 ms. Idle hosts thus cost nothing. The network thread answers pings, so a slow tick is no silence, and
-`open_tick_timeout` covers hangs. A leader whose own process was stalled restarts these timers.
+At each transition the origins of unanswered writes retry, and their keys deduplicate them. The leader also requests full frames and resends its deliveries, because the previous writer
+may have taken input and receipts that it never logged. A new term whose lease is not resumed runs a local writer first, which skips the numbers that an old disk may have lost.
 
-A host drops a region on `Revoked`, or when `Resume` meets another epoch. Its ticks up to the reported sequence are `Committed`, later ones `Discarded`, and without one `Unknown`.
-`CommitId` is the region, the epoch and the epoch plus the sequence, which still orders them. An `Input` whose base is not the held sequence is dropped, and `RefreshInput` obtains a full frame.
+A host keeps its records until `Revoked`. Its ticks up to the reported sequence are `Committed`, later ones `Discarded`, and without a sequence `Unknown`. A host that has missed `Revoked`
+still offers its epoch, and any leader whose log is past that answers it.
+
+**The first design lost events in a storage failover.** A record could commit without the old leader reporting its arrivals, and the host, which kept the region, had no reason to look for
+them. Each replica therefore retains the events of at least 64 records, and `Resumed` says which the host has. A leader that lacks some grants the region anew.
+
+The standby of a region with a snapshot of 1 MiB or more follows the log all the time, in batches of 100 ms.
+
+### Crashes
+
+`FailureHistory` stays on the replicas. A lost host counts against a region only within 2 s of its first tick there. After two such losses the region is a *suspect*, and a host prepares one
+suspect at a time, so the third loss, which pauses the region, is its own. A region that crashes every host thus costs four hosts, and then one per pause. Counting the first loss too would save
+one host, but after two unrelated kills in a row innocent regions would resume one per 2 s. A panic, a hang or a refused record is attributed exactly.
 
 ### Validation
 
@@ -172,38 +155,17 @@ host that corrupts its memory or runs a wrong build, not one that attacks: it ca
 
 A tag is a 64-bit hash that storage computes and the host only copies. For a link it covers the sequence and the sender's cumulative checksum, which every frame has, and
 separately the acknowledged sequence and totals. The validator keeps the running checksum of the applied counters with `summarize_section`, and recomputes the tag from the record.
-For a delivery it covers the stream, the number and the contents. Its seed is the region and the epoch, so a new storage leader can check resent records without
+For a delivery it covers the stream, the number and the contents. A new storage leader can therefore check resent records without
 the frames that its predecessor saw.
 
 The validator also returns the `TickOutput` and the `DeferrableRecord`, which follow from the record and its state. Only halos and responses are taken on trust, and neither holds units.
-After a refusal it is partly changed: the leader drops it, revokes, counts a failure, and raises an alert. Replicas log nothing of that record. Validate on the apply thread, as jobs
-that own the validator, with one job per packet; tiny records may stay inline. Measure both.
+After a refusal it is partly changed: the leader drops it, revokes the lease and counts a failure. Replicas log nothing of that record. A record from 128 KiB on, and the first
+one of a large region, is validated in a job that owns the validator (`lease/validation.rs`). Smaller ones take about 10 µs, less than the two wake-ups of a job.
+
+A host answers only the writes that it was sent. Storage itself builds the receipts of deliveries and the results of cuts and traces, from the committed state.
 
 The fuzz target's oracle is: after any accepted sequence, followers apply it, `RegionLeader::new` and its first checkpoint succeed, and an audit of the two-region world balances.
 An embedded leader has no use for validation, because the same process holds the replica.
-
-### Assignment
-
-The directory stores the hosts and, per region, a `primary` and a `standby` host. Hosts are not members: adding or losing one changes no Raft group. Storage nodes pass
-`Hello` and `Report` on with their own reports. A host is forgotten 10 s after its last session.
-
-- Both hosts get `ReplicaAssigned`, load terrain and call `set_region_ready`. A storage leader grants to the primary if it is ready, otherwise to the standby, and otherwise to
-  any ready host that it has a session with. **A takeover therefore needs no directory,** which later makes the holder the primary and picks a new standby.
-- A small region's snapshot travels with the grant. From 1 MiB of snapshot data, the standby keeps a `Prepare` and receives the committed records lazily.
-- Reuse `control/placement` with hosts as bins: measured tick cost against capacity, neighbors together, hysteresis and the move budget. The standbys of one host are spread over
-  several others, in another zone. The regions of a host prefer one storage leader, so that they share packets.
-- `request_shutdown` drains a host by planned moves. A new region goes to the newest build label.
-- `FailureHistory` stays on the replicas. When a host dies, each of its regions scores one crash, and goes to a host that has no other region with a recent one, if there is such a host.
-  Three crashes in a row pause only that region. A panic, a hang or a refused record is attributed exactly.
-
-### One `NodeHandle`
-
-`HostCore`, in cluster `remote_host/`, is a second sans-IO core: sessions, leases and a map of `RegionWriter`s. `Driver` holds `enum Core { Node(NodeCore), Host(HostCore) }` for the dozen calls that
-ticks, events and requests use, and no log writer or listener for a host. `RemoteHost::connect` returns a value that dereferences to `NodeHandle`, as `Node` does. `Tick`, `Batch`,
-`run_scheduler` and `Kernel` do not change. `get_config` returns a `NodeConfig` without a data directory, and `inspect_core` becomes internal or returns an `Option`.
-
-C gains `zf_node_connect`, which returns the same `ZfNode`, and C# `Node.Connect`. `create_world` and audits are requests already. `take_frame_shift_s` returns 0, since a storage
-node syncs continuously.
 
 ### Cold accounts
 
@@ -215,22 +177,7 @@ Each replica packs on its own, so blob IDs differ between them. The lease theref
 The host never packs. When its decoded accounts exceed the budget, or that node is lost, the current leader sends the manifest of its packed pages with their log index. The host adopts them, as a
 local leader adopts its replica's, and sweeps. **This is the least certain part:** the table's generations are local, and must be mapped to sequences. Until it works, a regrant to the same host has the same effect.
 
-## Work for four engineers
+## Results
 
-The first 15 minutes fix the seams: B lands `message/host.rs`, A the empty `LinkInbox` and `RecordValidator` signatures, and C `WriterOutput`. C's split of `leadership.rs` must land by minute 30, and
-nobody else edits that file before.
-
-| Engineer | Builds | Done when |
-|---|---|---|
-| A, ledger | `LinkInbox` and its encoding, the lease event and its snapshot field, `RecordValidator`, tags, the fuzz target; then cold accounts | The validator's `TickOutput` equals the leader's in a property test, and no accepted bit error unbalances an audit |
-| B, storage | `region/lease.rs`, sessions and tokens, forwarding of writes, takeover timers, failure scores, `role = "storage"` | Cluster tests cover each transition, with a storage failover at every step |
-| C, host | The split, `HostCore`, `Driver`, the host's transport, `RemoteHost`, C and C#, `host run`, `up --hosts` | The planet and rivers run unchanged in both modes |
-| D, control and proof | Assignment, `status`, metrics and dashboard, the simulator, the benchmark, the promise check, the manual | Every workload runs with `deployment.storage_node_count` |
-
-- **Simulator.** A host is a process with a `HostCore`, the existing `node/host.rs` loop, and no disk. Sessions are ordered streams that can stall or close. New faults: kill one or all hosts,
-  pause one beyond its lease, and flip a bit of a record before its checksum. A third of the seeds use remote hosts. Count resumed leases, refused records and stale appends as fault paths.
-- **Benchmark.** `node/mod.rs` starts a storage node or a `RemoteHost`, and `HostLoop` is the same for both. The checker already orders ticks by term, which is the epoch. Report the cores of each
-  tier, and the time from a host's kill to the next committed tick.
-- **Promise check.** Add host kills and pauses to its faults. Its promises do not change.
-
-If time runs short, drop in this order: adoption of packed pages, standbys that follow the log, `Resume` (a storage failover then regrants, and rewinds deferred flow), placement by load.
+`tests/cluster/remote_hosts.rs` asserts the targets in virtual time, with 1 ms per packet and per sync. It replaces the storage leader by a kill, a partition or a handover at every step of each
+transition, while commands arrive.
