@@ -1,0 +1,1 @@
+"""Runs the pods of the Helm chart as local processes."""
