@@ -4,9 +4,19 @@ use std::process::Command;
 
 #[test]
 fn ticks_on_both_back_ends_and_balances() {
+    check_comparison(&[]);
+}
+
+#[test]
+fn ticks_on_remote_hosts_and_balances() {
+    check_comparison(&["--remote-hosts"]);
+}
+
+fn check_comparison(options: &[&str]) {
     let output = Command::new(env!("CARGO_BIN_EXE_zinc-flux-rivers"))
         .args("--width 32 --sunlight --warmup-s 1 --duration-s 2 --data-dir".split(' '))
         .arg(env!("CARGO_TARGET_TMPDIR"))
+        .args(options)
         .output()
         .unwrap();
     assert!(output.status.success(), "{output:?}");

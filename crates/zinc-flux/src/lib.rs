@@ -73,3 +73,7 @@ pub fn spawn_heap_prefault_thread() -> std::io::Result<()> {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/host-integration.md")]
 mod manual {}
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/remote-hosts.md")]
+mod remote_host_manual {}

@@ -3,6 +3,7 @@
 mod archive;
 mod commands;
 mod connection_limits;
+mod containers;
 mod deployment;
 mod export;
 mod format_fixtures;
@@ -17,6 +18,7 @@ mod outdated_status;
 mod partitions;
 mod players;
 mod recovery;
+mod remote_hosts;
 mod salvage;
 mod topology;
 mod upgrade;

@@ -1,13 +1,17 @@
-//! Runs the C++ example as three processes, and observes it through the HTTP API.
+//! Runs the C++ example in both modes, and observes it through the HTTP API.
 //!
 //! `GAME_SERVER` selects another program with the same behavior, such as the C# example.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use zinc_flux::{ClusterLayout, NodeId, get_node_config_path};
+use zinc_flux::{
+    ClusterLayout, Node, NodeConfig, NodeId, NodeRole, get_node_config_path, write_host_config,
+};
 use zinc_flux_api::AuditVerdict;
 use zinc_flux_client::{Client, ClientConfig};
 
@@ -26,15 +30,14 @@ struct Server {
 
 impl Server {
     fn start(
-        program: &Path,
         directory: &Path,
-        node_id: u32,
+        config_arguments: &[&OsStr],
         account: u64,
         options: &[&str],
     ) -> Self {
         let output_path = directory.join(format!("account-{account}.txt"));
-        let process = Command::new(program)
-            .arg(get_node_config_path(directory, NodeId(node_id)))
+        let process = Command::new(&*PROGRAM)
+            .args(config_arguments)
             .arg(account.to_string())
             .args(options)
             .stdout(File::create(&output_path).unwrap())
@@ -124,25 +127,61 @@ async fn check_audit_and_progress(client: &Client) {
     }
 }
 
-#[tokio::test]
-async fn cluster_survives_kill_with_exact_audit() {
-    let program = std::env::var_os("GAME_SERVER").map_or_else(
+static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| {
+    std::env::var_os("GAME_SERVER").map_or_else(
         || compile_program("examples/cpp/game_server.cpp", Linkage::Shared),
         PathBuf::from,
-    );
-    let directory = tempfile::tempdir().unwrap();
-    let layout = ClusterLayout::for_loopback(3).unwrap();
-    let configs = layout.write(directory.path(), |_| ()).unwrap();
-    let http_configs: Vec<_> = configs.into_iter().flat_map(|config| config.http).collect();
-    let urls = http_configs.iter().map(|http| &http.url);
-    let token = http_configs[0].bootstrap_token.clone().unwrap();
-    let client = Client::new(ClientConfig {
+    )
+});
+
+fn create_client(configs: &[NodeConfig], token: &str) -> Client {
+    let urls = configs
+        .iter()
+        .flat_map(|config| &config.http)
+        .map(|http| &http.url);
+    Client::new(ClientConfig {
         retry_timeout: TIMEOUT,
         ..ClientConfig::new(urls, token)
     })
-    .unwrap();
+    .unwrap()
+}
+
+#[tokio::test]
+async fn remote_host_takes_over_from_a_killed_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = ClusterLayout::for_loopback(3).unwrap();
+    let configs =
+        (layout.write(directory.path(), |config| config.role = NodeRole::Storage)).unwrap();
+    let path = write_host_config(directory.path(), &configs, Some(&layout.token)).unwrap();
+    let client = create_client(&configs, &layout.token);
+    let _nodes = Vec::from_iter(
+        configs
+            .into_iter()
+            .map(|config| Node::start(config).unwrap()),
+    );
+    let arguments = ["--connect".as_ref(), path.as_ref()];
+    let mut first_server = Server::start(directory.path(), &arguments, 100, &["--create", "3"]);
+    first_server.wait_for_commands().await;
+    check_audit_and_progress(&client).await;
+
+    let second_server = Server::start(directory.path(), &arguments, 101, &[]);
+    first_server.kill_process();
+    second_server.wait_for_commands().await;
+    check_audit_and_progress(&client).await;
+    for server in [&first_server, &second_server] {
+        server.check_account(&client).await;
+    }
+}
+
+#[tokio::test]
+async fn cluster_survives_kill_with_exact_audit() {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = ClusterLayout::for_loopback(3).unwrap();
+    let configs = layout.write(directory.path(), |_| ()).unwrap();
+    let client = create_client(&configs, &layout.token);
     let start_server = |node_id, account, options| {
-        Server::start(&program, directory.path(), node_id, account, options)
+        let path = get_node_config_path(directory.path(), NodeId(node_id));
+        Server::start(directory.path(), &[path.as_ref()], account, options)
     };
     let mut servers = vec![
         start_server(0, 100, &["--create", "3"]),

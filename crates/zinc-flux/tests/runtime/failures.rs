@@ -23,7 +23,7 @@ fn start_node(
 }
 
 /// Moves one unit to an account of each region, and retries with the same key.
-fn mine_in_each_region(node: &Node) {
+pub fn mine_in_each_region(node: &NodeHandle) {
     for region in (0..REGION_COUNT as u32).map(RegionId) {
         let operation = Operation::Move {
             from: Location::Cell(5),
@@ -83,7 +83,7 @@ fn world_survives_crash_shutdown_wipe_and_full_restart() {
     );
 }
 
-fn is_ready(node: &Node) -> bool {
+pub fn is_ready(node: &Node) -> bool {
     use zinc_flux::cluster::control::{ControlRequest, ControlResponse};
     let result = node.execute_request(Request::Control(ControlRequest::CheckReadiness));
     matches!(result, Ok(Response::Control(ControlResponse::Blockers(blockers))) if blockers.is_empty())

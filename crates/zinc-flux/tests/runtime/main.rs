@@ -6,6 +6,7 @@ mod creation;
 mod failures;
 mod host_loop;
 mod http;
+mod remote_hosts;
 mod scheduler;
 mod stalled_disk;
 mod support;
