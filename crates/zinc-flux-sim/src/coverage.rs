@@ -93,6 +93,10 @@ pub enum FaultPath {
     AccountLoaded,
     /// An entry of an account that had been idle was compared with its acknowledged writes.
     ProfileVerified,
+    /// The history of every account was added up and compared with a cut.
+    HistoryVerified,
+    /// An heir served the history of a removed region.
+    InheritedHistoryRead,
     /// A quantity was added to the running world.
     QuantityAdded,
     /// The operator released a blocked group.

@@ -8,7 +8,7 @@ use zinc_flux_cluster::{
     BackgroundJob, CoreConfig, HostEventKind, NodeCore, NodeRole, Now, RequestError, RequestId,
     hash_secret,
 };
-use zinc_flux_ledger::WorldId;
+use zinc_flux_ledger::{RetentionLimits, WorldId};
 use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::Observation;
@@ -83,6 +83,12 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             false => usize::MAX,
         },
         min_packed_account_bytes: environment.options.min_packed_account_bytes,
+        // Segments are small, and every second node writes each at once.
+        history_limits: RetentionLimits {
+            segment_bytes: 256 << (index % 3 * 2),
+            ..RetentionLimits::HISTORY
+        },
+        max_resident_segment_bytes: if index.is_multiple_of(2) { 0 } else { 16 << 10 },
         min_apply_job_bytes: [1, 1 << 10, 128 << 10][(index % 3) as usize],
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }

@@ -4,6 +4,7 @@ mod random;
 mod random_faults;
 mod random_hosts;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,6 +95,8 @@ pub struct Scenario {
     pub salvage_start: Option<Duration>,
     /// Whether an operator upgrades the nodes to a release with a later format, with rollbacks.
     pub has_upgrade: bool,
+    /// Whether an archiver follows the history of accounts, and checks it against cuts.
+    pub has_archiver: bool,
 }
 
 /// The result of a scenario.
@@ -129,6 +132,7 @@ impl Scenario {
             flood: None,
             salvage_start: None,
             has_upgrade: false,
+            has_archiver: false,
         }
     }
 
@@ -233,6 +237,11 @@ impl Scenario {
         }
         .remote_handle();
         simulation.spawn_task(players);
+        let archiver = self.has_archiver.then(Rc::<tasks::Archiver>::default);
+        if let Some(archiver) = archiver.clone() {
+            let client = simulation.clone();
+            simulation.spawn_task(async move { archiver.run(&client).await });
+        }
         if let Some(start) = self.salvage_start {
             simulation.spawn_task(tasks::run_salvage(simulation.clone(), start));
         }
@@ -263,6 +272,9 @@ impl Scenario {
             ));
         }
         tasks::take_final_cut(simulation, simulation.get_run_time() + drain_timeout).await;
+        if let Some(archiver) = archiver {
+            archiver.finish(simulation).await;
+        }
     }
 
     /// Whether one fault destroys replicas and another stops a node, which may block a group.

@@ -54,6 +54,7 @@ impl Scenario {
         if rng.u8(..4) > 0 {
             enable_eviction(&mut scenario, rng);
         }
+        scenario.has_archiver = rng.clone().fork().bool();
         if seed % 3 == 2 {
             add_remote_hosts(&mut scenario, rng);
         }

@@ -26,6 +26,9 @@ impl Simulation {
     pub(super) fn build_command(&self, mut operations: Vec<Operation>) -> Command {
         let mut command = create_command(self, Duration::ZERO, operations.remove(0));
         command.operations.append(&mut operations);
+        if command.key.0.is_multiple_of(3) {
+            command = command.with_memo("memo");
+        }
         command
     }
 

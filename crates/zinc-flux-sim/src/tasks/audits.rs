@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, RequestError};
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, ExportLine};
+use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{AuditObservation, CutObservation, to_microseconds};
 
@@ -137,4 +138,63 @@ async fn export_region(
         .retain(|(account, _)| account.0 < FIRST_ACCOUNT);
     simulation.record_observation(Observation::Cut(cut.into()));
     Ok(())
+}
+
+pub(super) struct DecodedCut {
+    pub epoch: u64,
+    pub topology_version: u64,
+    pub states: Vec<RegionState>,
+}
+
+/// Takes a new cut, and returns those of its regions that `includes_region` selects, unless a fault interferes.
+pub(super) async fn read_cut(
+    simulation: &Simulation,
+    includes_region: impl Fn(RegionId) -> bool,
+) -> Option<DecodedCut> {
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let Ok(ControlResponse::Audit(audit)) = simulation.submit_control_request(request).await else {
+        return None;
+    };
+    let epoch = audit.result.epoch;
+    if let Some(violation) = audit.result.violations.first() {
+        simulation.record_error(format!("audit of epoch {epoch}: {violation}"));
+    }
+    let response = simulation
+        .submit_control_request(ControlRequest::GetCutRegions(epoch))
+        .await;
+    let (
+        Ok(ControlResponse::CutRegions {
+            topology_version,
+            regions,
+        }),
+        AuditVerdict::Balanced,
+    ) = (response, audit.result.verdict)
+    else {
+        return None;
+    };
+    let read_state = async |region| {
+        let request = RegionRequest::ReadCutSnapshot { epoch };
+        match simulation
+            .submit_region_request(simulation.choose_node(), region, request)
+            .await
+            .ok()?
+        {
+            RegionResponse::Snapshot(snapshot) => {
+                Some(RegionState::decode_snapshot(&snapshot).expect("a cut's snapshot is valid"))
+            }
+            response => panic!("ReadCutSnapshot received {response:?}"),
+        }
+    };
+    let regions = regions.iter().filter(|&region| includes_region(region));
+    let states = join_all(regions.map(read_state))
+        .await
+        .into_iter()
+        .collect::<Option<_>>()?;
+    Some(DecodedCut {
+        epoch,
+        topology_version,
+        states,
+    })
 }

@@ -3,6 +3,7 @@
 mod account_client;
 mod accounts;
 mod actions;
+mod archiver;
 mod audits;
 mod cells;
 mod creation;
@@ -19,6 +20,7 @@ mod trades;
 mod upgrade;
 
 pub use actions::Action;
+pub(crate) use archiver::Archiver;
 pub(crate) use audits::{run_periodic_audits, take_final_cut};
 pub(crate) use cells::read_cells;
 pub(crate) use creation::{build_initial_state, create_world};

@@ -14,8 +14,7 @@ use futures::future::join_all;
 use zinc_flux_cluster::control::{
     ControlRequest, ControlResponse, NewBorder, NewRegion, TopologyChange,
 };
-use zinc_flux_cluster::{RegionRequest, RegionResponse};
-use zinc_flux_ledger::audit::{AuditVerdict, audit_cut};
+use zinc_flux_ledger::audit::audit_cut;
 use zinc_flux_ledger::world::WorldTopology;
 use zinc_flux_ledger::{
     Account, AccountId, AssetSelection, CommandError, CommandOutcome, Location, Operation,
@@ -23,6 +22,7 @@ use zinc_flux_ledger::{
 };
 
 use super::account_client::RETRY_TIMEOUT;
+use super::audits::{DecodedCut, read_cut};
 use super::keys::send_until_answered;
 use crate::FaultPath;
 use crate::node::FIRST_ADDED_REGION;
@@ -259,49 +259,11 @@ async fn run_backups(simulation: &Simulation) {
 
 /// Returns the added regions of a new cut as a restore prepares them, unless a fault interferes.
 async fn restore_backup(simulation: &Simulation) -> Option<Vec<RegionState>> {
-    let request = ControlRequest::Audit {
-        retains_state: true,
-    };
-    let Ok(ControlResponse::Audit(audit)) = simulation.submit_control_request(request).await else {
-        return None;
-    };
-    let epoch = audit.result.epoch;
-    if let Some(violation) = audit.result.violations.first() {
-        simulation.record_error(format!("audit of epoch {epoch}: {violation}"));
-    }
-    let response = simulation
-        .submit_control_request(ControlRequest::GetCutRegions(epoch))
-        .await;
-    let (
-        Ok(ControlResponse::CutRegions {
-            topology_version,
-            regions,
-        }),
-        AuditVerdict::Balanced,
-    ) = (response, audit.result.verdict)
-    else {
-        return None;
-    };
-    let read_state = async |region| {
-        let request = RegionRequest::ReadCutSnapshot { epoch };
-        match simulation
-            .submit_region_request(simulation.choose_node(), region, request)
-            .await
-            .ok()?
-        {
-            RegionResponse::Snapshot(snapshot) => {
-                Some(RegionState::decode_snapshot(&snapshot).expect("a cut's snapshot is valid"))
-            }
-            response => panic!("ReadCutSnapshot received {response:?}"),
-        }
-    };
-    let added_regions = regions
-        .iter()
-        .filter(|&region| region >= FIRST_ADDED_REGION);
-    let mut states: Vec<_> = join_all(added_regions.map(read_state))
-        .await
-        .into_iter()
-        .collect::<Option<_>>()?;
+    let DecodedCut {
+        epoch,
+        topology_version,
+        mut states,
+    } = read_cut(simulation, |region| region >= FIRST_ADDED_REGION).await?;
     let outlines = Vec::from_iter(states.iter().map(RegionState::get_outline));
     let topology = WorldTopology::from_cut(topology_version, Default::default(), &outlines);
     for state in &mut states {
