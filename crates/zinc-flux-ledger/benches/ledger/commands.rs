@@ -50,8 +50,18 @@ fn draw_move(random: &mut fastrand::Rng, account_count: u64) -> Operation {
     }
 }
 
+/// What the replica retains besides its state.
+#[derive(Clone, Copy, Debug)]
+enum Retention {
+    Nothing,
+    /// The history of accounts, which an archiver acknowledges.
+    History,
+    /// The commands that leave the feed's memory.
+    Feed,
+}
+
 /// With `has_consecutive_keys`, the keys of a batch are consecutive, like those of the clients.
-fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
+fn measure_batches(account_count: u64, has_consecutive_keys: bool, retention: Retention) {
     let mut state = create_region(account_count);
     let mut leader = RegionLeader::new(&state, LedgerConfig::default());
     let (mut random, mut durations) = (fastrand::Rng::with_seed(3), [Duration::ZERO; 2]);
@@ -72,6 +82,15 @@ fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
         }));
         let start_time = Instant::now();
         leader.set_time(Duration::from_millis(elapsed_ms), unix_time_ms);
+        match retention {
+            Retention::History if batch_index % 1000 == 0 || state.is_opening_history() => {
+                leader.append_history_action(HistoryAction::Record(RetentionLimits::HISTORY));
+                let sequence = state.get_history_sequence();
+                leader.append_history_action(HistoryAction::Acknowledge(RegionId(0), sequence));
+            }
+            Retention::Feed if state.needs_feed_retention() => leader.retain_feed(),
+            _ => {}
+        }
         let missing_accounts = &mut Default::default();
         assert_eq!(
             leader.collect_missing_batch_accounts(&commands, missing_accounts),
@@ -96,7 +115,7 @@ fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
         "random"
     };
     println!(
-        "{account_count:>7} accounts, {keys:>11} keys: execute {execute_ns} ns, apply {apply_ns} ns, record {} B, snapshot {} MB",
+        "{account_count:>7} accounts, {keys:>11} keys, retains {retention:?}: execute {execute_ns} ns, apply {apply_ns} ns, record {} B, snapshot {} MB",
         record_bytes / command_count,
         state.encode_snapshot().len() / 1_000_000
     );
@@ -105,6 +124,9 @@ fn measure_batches(account_count: u64, has_consecutive_keys: bool) {
 pub fn measure_crowded_region() {
     for (account_count, has_consecutive_keys) in [(24_000, false), (24_000, true), (400_000, true)]
     {
-        measure_batches(account_count, has_consecutive_keys);
+        measure_batches(account_count, has_consecutive_keys, Retention::Nothing);
+    }
+    for retention in [Retention::History, Retention::Feed] {
+        measure_batches(24_000, true, retention);
     }
 }
