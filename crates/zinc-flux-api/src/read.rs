@@ -248,13 +248,13 @@ pub struct ChangeSet {
     pub cursor: String,
     /// The number of the latest committed tick.
     pub tick: u64,
-    /// Whether `cells` lists every cell, as at the start and after a failover.
+    /// Whether `cells` lists every cell, as at the start, after a failover, and after resuming on another node.
     pub is_snapshot: bool,
     /// The index and current value of each changed cell, by quantity name.
     pub cells: BTreeMap<String, Vec<(u32, Amount)>>,
     /// The commands committed since the previous change set.
     pub commands: FeedPage,
-    /// The accounts that parcels delivered. It is empty in a snapshot.
+    /// The accounts that parcels delivered. A snapshot may lack some.
     pub arrived_accounts: Vec<AccountKey>,
 }
 

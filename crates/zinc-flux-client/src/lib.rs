@@ -25,6 +25,7 @@ mod serial_map;
 mod status;
 mod submissions;
 mod submitter;
+mod subscription;
 mod thread_shards;
 mod topology;
 mod transport;
@@ -40,6 +41,7 @@ pub use pipeline::Pipeline;
 pub use reads::ChangeStream;
 pub use status::NodeReachability;
 use submitter::Submitter;
+pub use subscription::Subscription;
 pub use zinc_flux_api as api;
 
 /// A client of one cluster. Clones share connections and routes.

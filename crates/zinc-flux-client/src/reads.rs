@@ -220,7 +220,10 @@ impl ChangeReader {
     }
 }
 
-async fn read_chunk(response: &mut Response, idle_timeout: Duration) -> Result<Bytes, BoxedError> {
+pub(crate) async fn read_chunk(
+    response: &mut Response,
+    idle_timeout: Duration,
+) -> Result<Bytes, BoxedError> {
     Ok(tokio::time::timeout(idle_timeout, response.chunk())
         .await??
         .ok_or("the stream ended")?)

@@ -6,6 +6,7 @@
 
 mod admission;
 mod backoff;
+mod cell_mirror;
 mod clocks;
 mod command_traffic;
 mod config;
@@ -32,6 +33,7 @@ mod route;
 mod state_decoder;
 
 pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost, estimate_flat_cost};
+pub use cell_mirror::CellMirror;
 pub use config::{CoreConfig, NodeRole, Now, Tuning};
 pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;
@@ -40,11 +42,12 @@ pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
 pub use host_sessions::{SessionId, SessionOutput, hash_secret};
 pub use message::{
-    AccountLocation, AccountSummary, CellRange, CellSample, ChangeCursor, ChangeSet,
-    CommandOverload, DegradedLink, DuplicateAccount, HostDescriptor, HostId,
-    MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, Read, ReadResult, RegionRequest, RegionResponse, RegionStatus,
-    Request, RequestError, RequestId, RequestResult, Response, ShardId, ShardStatus,
+    AccountLocation, AccountSummary, BlockRange, CellBlocks, CellRange, CellSample, ChangeCursor,
+    ChangeSet, CommandOverload, DegradedLink, DuplicateAccount, HostDescriptor, HostId,
+    MAX_BATCH_COMMAND_COUNT, MAX_BATCH_READ_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_LIVE_BLOCK_COUNT,
+    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, Read, ReadResult, RegionRequest, RegionResponse,
+    RegionStatus, Request, RequestError, RequestId, RequestResult, Response, ShardId, ShardStatus,
+    count_blocks,
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;

@@ -17,6 +17,7 @@ mod account_history;
 pub mod audit;
 mod balances;
 mod block;
+pub mod cell_runs;
 mod codec;
 mod command;
 mod command_batch;

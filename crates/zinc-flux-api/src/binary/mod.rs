@@ -9,6 +9,7 @@ mod field;
 mod flat;
 mod read;
 mod reply;
+mod subscription;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,9 @@ pub use read::{
     decode_read, encode_account_reply, encode_entry_reply, encode_read, split_value_reply,
 };
 pub use reply::{decode_reply, encode_reply};
+pub use subscription::{
+    LiveRegion, SubscriptionDecoder, encode_region_problem, encode_region_values,
+};
 
 /// The value of the `Upgrade` header.
 pub const PROTOCOL: &str = "zinc-flux-binary-commands";

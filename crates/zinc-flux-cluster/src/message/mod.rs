@@ -3,6 +3,7 @@
 //! Invariant: this module depends on no other part of the node.
 
 mod account;
+mod cell_blocks;
 mod control;
 mod error;
 pub(crate) mod host;
@@ -23,6 +24,7 @@ use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 pub use account::*;
+pub use cell_blocks::*;
 pub use control::*;
 pub use error::*;
 pub use host::{HostDescriptor, HostId};

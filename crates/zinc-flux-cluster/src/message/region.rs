@@ -17,6 +17,7 @@ use zinc_flux_ledger::{
     TopologyStep,
 };
 
+use super::cell_blocks::{BLOCK_COST, BlockRange, CellBlocks, MAX_LIVE_BLOCK_COUNT, count_blocks};
 use super::read_batch::{Read, ReadResult};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
@@ -120,6 +121,20 @@ pub enum RegionRequest {
     ExecuteBatch(Arc<CommandBatch>),
     /// Changes what the region records and retains for the archive. Returns `Committed`.
     UpdateHistory(Vec<HistoryAction>),
+    /// Returns `CellBlocks` with the writer's values, once the records before them have committed.
+    #[doc(hidden)]
+    ScanLiveCells {
+        ranges: Vec<BlockRange>,
+        /// The hash of each block that the reader has.
+        hashes: Bytes,
+    },
+    /// Returns `CellBlocks` with the committed values of whole columns. The read is linearizable.
+    #[doc(hidden)]
+    ScanCommittedCells {
+        /// `None` selects all.
+        quantities: Option<Vec<QuantityId>>,
+        hashes: Bytes,
+    },
 }
 
 /// A request that only the control plane or a coordinator may send to a region.
@@ -242,6 +257,9 @@ impl AnyRegionRequest {
         if let Self::Peer(RegionPeerRequest::Deliver(batch)) = self {
             return REQUEST_COST + batch.estimate_weight() * PAYMENT_COST;
         }
+        if let Self::Public(RegionRequest::ScanLiveCells { ranges, .. }) = self {
+            return REQUEST_COST + count_blocks(ranges).min(MAX_LIVE_BLOCK_COUNT) * BLOCK_COST;
+        }
         REQUEST_COST + estimate_batch_cost(self.get_commands())
     }
 }
@@ -251,6 +269,7 @@ impl RegionRequest {
     pub(crate) fn find_unknown_quantity(&self, quantity_count: usize) -> Option<QuantityId> {
         let (Self::ReadCells { quantities, .. }
         | Self::SampleCells { quantities, .. }
+        | Self::ScanCommittedCells { quantities, .. }
         | Self::ReadChanges { quantities, .. }) = self
         else {
             return None;
@@ -331,6 +350,9 @@ pub enum RegionResponse {
     InheritanceExcluded(u32),
     /// One result for each of the first reads of a batch, in order.
     Reads(Vec<ReadResult>),
+    /// The blocks of cells that a mirror lacks.
+    #[doc(hidden)]
+    CellBlocks(Box<CellBlocks>),
 }
 
 /// The committed values of consecutive cells.

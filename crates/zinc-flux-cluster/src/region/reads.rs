@@ -19,6 +19,7 @@ use super::cell_reads::select_quantities;
 use super::retention::retain_feed;
 use super::segment_jobs::respond_with_feed;
 use super::writer_context::DeferredResponse;
+use crate::cell_mirror::scans::scan_committed_cells;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{
@@ -185,6 +186,10 @@ fn evaluate_read(
             row_length,
             resolution,
         } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
+        RegionRequest::ScanCommittedCells { quantities, hashes } => {
+            let quantities = select_quantities(state, quantities, state.get_cell_count())?;
+            RegionResponse::CellBlocks(scan_committed_cells(state, &quantities, &hashes).into())
+        }
         RegionRequest::ReadState(key) => {
             RegionResponse::State(state.get_application_state().get(&key).cloned())
         }

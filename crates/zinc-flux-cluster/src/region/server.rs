@@ -237,6 +237,7 @@ impl RegionServer {
                 | RegionRequest::ReadBatch(_)
                 | RegionRequest::ReadChanges { .. }
                 | RegionRequest::ReadCells { .. }
+                | RegionRequest::ScanCommittedCells { .. }
                 | RegionRequest::ReadCut { .. }
                 | RegionRequest::ReadState(_)
                 | RegionRequest::ReadFeed { .. },
@@ -254,6 +255,7 @@ impl RegionServer {
                 RegionRequest::ExecuteCommands(_)
                 | RegionRequest::ExecuteBatch(_)
                 | RegionRequest::ClaimAccounts(_)
+                | RegionRequest::ScanLiveCells { .. }
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
                 | RegionRequest::UpdateHistory(_)

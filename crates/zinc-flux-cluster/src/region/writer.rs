@@ -65,11 +65,12 @@ impl RegionWriter {
         cut_epoch: u64,
         history: HistoryContext,
     ) -> Self {
+        let writer_id = history.random_bits as u32;
         leader.continue_history(history);
         leader.set_time_range(context.get_time(), context.compute_time_range_ms());
         Self {
             region: leader.get_id(),
-            writes: WriteExecutor::new(leader.get_id(), MarkerGate::new(cut_epoch)),
+            writes: WriteExecutor::new(leader.get_id(), MarkerGate::new(cut_epoch), writer_id),
             leader: Some(leader),
             has_advanced_in_tick: false,
             schedule: TickSchedule::default(),

@@ -22,6 +22,7 @@ use super::write_queue::WriteQueue;
 use super::writer_context::{
     DeferredResponse, DeferredResponses, UncommittedRecords, WriterContext, WriterResources,
 };
+use crate::cell_mirror::scans::scan_live_cells;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
     AnyRegionRequest, ControlError, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
@@ -33,6 +34,8 @@ use crate::request::ReplyTo;
 /// record may be proposed behind three times as many.
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
+/// Commands to a slower region never make the node batch, because streams would then wait for its ticks.
+const MIN_BATCHING_HZ: f64 = 20.0;
 
 /// Takes a leader's writes from their arrival to the open record.
 pub(crate) struct WriteExecutor {
@@ -54,10 +57,12 @@ pub(crate) struct WriteExecutor {
     pub open_responses: DeferredResponses,
     /// The cost of applying the writes in the open record.
     pub open_apply_cost: usize,
+    /// A random number, by which subscribers notice another writer.
+    writer_id: u32,
 }
 
 impl WriteExecutor {
-    pub fn new(region: RegionId, marker_gate: MarkerGate) -> Self {
+    pub fn new(region: RegionId, marker_gate: MarkerGate, writer_id: u32) -> Self {
         Self {
             queue: WriteQueue::new(region),
             marker_gate,
@@ -72,6 +77,7 @@ impl WriteExecutor {
             open_writes: OpenWrites::default(),
             open_responses: Vec::new(),
             open_apply_cost: 0,
+            writer_id,
         }
     }
 
@@ -105,6 +111,7 @@ impl WriteExecutor {
             self.open_writes
                 .record_request(context.get_time(), &request);
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
+                && leader.get_tick_rate().get_hz() >= MIN_BATCHING_HZ
                 && next_tick_time
                     .is_some_and(|time| is_imminent(context.get_config(), context.get_time(), time))
             {
@@ -114,7 +121,7 @@ impl WriteExecutor {
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
             let is_resent = context.is_resent(reply_to);
             let (cost, record_bytes) = (request.estimate_cost(), leader.get_open_record_bytes());
-            let response = execute_write(leader, request, unix_time_ms, is_resent);
+            let response = execute_write(leader, self.writer_id, request, unix_time_ms, is_resent);
             // Only the record shows the size of read values, carried accounts and deliveries.
             let cost = cost + leader.get_open_record_bytes().saturating_sub(record_bytes);
             context.get_resources().slices.charge_cost(cost - cost / 4);
@@ -187,6 +194,7 @@ pub(super) fn is_pipeline_full(uncommitted: UncommittedRecords, record_bytes: us
 
 fn execute_write(
     leader: &mut RegionLeader,
+    writer_id: u32,
     request: AnyRegionRequest,
     unix_time_ms: u64,
     is_resent: bool,
@@ -220,6 +228,12 @@ fn execute_write(
         Peer(RegionPeerRequest::TakeCut(marker, _)) => {
             leader.append_marker(marker);
             return Ok(DeferredResponse::Read(request));
+        }
+        Public(RegionRequest::ScanLiveCells { ranges, hashes }) => {
+            let blocks = scan_live_cells(leader, writer_id, ranges, &hashes)?;
+            return Ok(DeferredResponse::Ready(RegionResponse::CellBlocks(
+                blocks.into(),
+            )));
         }
         Public(RegionRequest::ClaimAccounts(ids)) => {
             let statuses = ids.into_iter().map(|id| leader.get_claim_status(id));

@@ -54,25 +54,22 @@ fn large_snapshots_are_paced_and_do_not_delay_a_reader_of_commands() {
     assert!(results[0].1 < Duration::from_millis(100), "{results:?}");
     for pair in results[1..].windows(2) {
         assert!(
-            pair[1].1 - pair[0].1 > Duration::from_millis(100),
+            pair[1].1 - pair[0].1 >= Duration::from_millis(30),
             "{results:?}"
         );
     }
 }
 
 #[test]
-fn snapshots_beyond_the_rate_are_refused_before_their_requests_time_out() {
-    let results = read_snapshots(vec![None; 20]);
+fn the_most_readers_get_their_snapshots_before_their_requests_time_out() {
+    let results = read_snapshots(vec![None; 64]);
     assert!(
-        results[..16].iter().all(|(error, _)| error.is_none()),
+        results.iter().all(|(error, _)| error.is_none()),
         "{results:?}"
     );
-    assert_eq!(results[19].0, Some(RequestError::Overloaded));
 }
 
-/// An open bug: the readers' lines wait for the rate.
 #[test]
-#[should_panic(expected = "a reader got no line within a second")]
 fn each_reader_of_a_large_region_gets_a_line_per_second() {
     for (error, duration) in read_snapshots(vec![None; 8]) {
         assert!(

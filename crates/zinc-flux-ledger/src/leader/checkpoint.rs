@@ -61,6 +61,21 @@ impl RegionLeader {
         self.fields.get_field_mut(quantity).copy_range(cells)
     }
 
+    /// Returns the number of cells.
+    pub fn get_cell_count(&self) -> u32 {
+        self.logged.get_cell_count()
+    }
+
+    /// Returns the function that copies live values of `quantity`, without a checkpoint. A failover
+    /// can rewind them. It panics beyond the last cell.
+    pub fn find_live_column(
+        &self,
+        quantity: QuantityId,
+    ) -> Option<impl Fn(Range<usize>) -> Vec<u64>> {
+        let field = self.fields.get_field(quantity.0.into())?;
+        Some(move |cells| field.copy_range(cells))
+    }
+
     /// Checkpoints the groups whose interval ends with the open tick. Each region and group has its
     /// own phase, so that the large records of a node do not coincide. The tick's `start_time` limits
     /// the interval of a region that ticks below its rate.

@@ -31,7 +31,7 @@ use super::session::{ServerState, Session};
 
 /// Smaller responses are bounded by the connection count and never refused, so that slow readers
 /// of large responses cannot block commands.
-const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
+pub(super) const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
 
 /// An upload, whose size is that of a region, has `io_timeout_ms` for each part of this size.
 const UPLOAD_STEP_BYTES: usize = 64 << 10;

@@ -7,10 +7,12 @@
 mod accounts;
 mod admission;
 mod buffer_quota;
+mod changed_cells;
 mod connections;
 mod dashboard;
 mod endpoints;
 mod limits;
+mod mirrors;
 mod operations;
 mod problem;
 mod read_stream;

@@ -19,7 +19,7 @@ use zinc_flux_api::{Problem, Scope};
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
     account_history, admin, audits, changes, commands, health, map, metrics, reads, salvage,
-    status, tokens, topology, upgrade, world,
+    status, subscriptions, tokens, topology, upgrade, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -96,6 +96,7 @@ fn list_read_endpoints() -> Endpoints {
         .routes(routes!(map::sample_map))
         .routes(routes!(changes::read_feed))
         .routes(routes!(changes::stream_changes))
+        .routes(routes!(subscriptions::subscribe_cells))
         .routes(routes!(audits::get_region_cut))
         .routes(routes!(metrics::get_metrics))
 }

@@ -1,5 +1,6 @@
 //! The server's shared state, and the authenticated caller of one request.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,9 @@ use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Respons
 use zinc_flux_ledger::RegionId;
 
 use super::buffer_quota::{BufferQuota, TokenShare};
+use super::changed_cells::ChangedCellTexts;
 use super::limits::{HttpLimits, Quota, RateLimiter};
+use super::mirrors::MirrorTable;
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
@@ -28,6 +31,8 @@ pub(super) const BOOTSTRAP_TOKEN_NAME: &str = "bootstrap";
 /// Further reads with large results wait, which bounds the memory of results not yet encoded.
 const MAX_CONCURRENT_BULK_READ_COUNT: usize = 32;
 const BULK_READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Subscriptions leave the other connections to commands.
+const CONNECTIONS_PER_SUBSCRIPTION: NonZeroU32 = NonZeroU32::new(2).unwrap();
 
 pub(super) struct ServerState {
     pub node: NodeHandle,
@@ -35,6 +40,9 @@ pub(super) struct ServerState {
     request_bytes: Arc<BufferQuota>,
     response_bytes: Arc<BufferQuota>,
     pub streams: Quota,
+    pub subscriptions: Quota,
+    pub mirrors: Arc<MirrorTable>,
+    pub changed_cells: ChangedCellTexts,
     pub metrics: HttpMetrics,
     pub bootstrap_token_hash: Option<[u8; 32]>,
     pub world_header: WorldHeader,
@@ -50,11 +58,19 @@ impl ServerState {
         let limits = config.limits;
         Self {
             world_header: WorldHeader::new(node.get_config()),
+            mirrors: MirrorTable::new(node.clone()),
             node,
             limits,
             request_bytes: BufferQuota::new(limits.max_buffered_bytes),
             response_bytes: BufferQuota::new(limits.max_buffered_bytes),
             streams: Quota::new("max_stream_count", limits.max_stream_count),
+            subscriptions: Quota::new(
+                "half of max_connection_count,",
+                limits
+                    .max_connection_count
+                    .div_ceil(CONNECTIONS_PER_SUBSCRIPTION),
+            ),
+            changed_cells: ChangedCellTexts::default(),
             metrics: HttpMetrics::default(),
             bootstrap_token_hash: config
                 .bootstrap_token
@@ -124,6 +140,13 @@ impl Session {
     pub fn renew_authentication(&mut self) -> ApiResult<()> {
         *self = Self::authenticate_token(self.server.clone(), self.token_hash)?;
         Ok(())
+    }
+
+    /// Fails once a stream of reads must end, as after the revocation of its token.
+    pub fn renew_read_access(&mut self) -> ApiResult<()> {
+        self.renew_authentication()?;
+        self.require_scope(Scope::Read)?;
+        self.require_confirmed_token()
     }
 
     /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.

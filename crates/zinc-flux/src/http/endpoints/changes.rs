@@ -3,17 +3,20 @@
 //! Invariant: a stream asks the leader for the next change set only when its connection can take
 //! it, so a slow reader gets coalesced changes and nothing is queued for it.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 use zinc_flux_api::{
-    AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, Scope, SkippedRange,
+    AccountKey, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, SkippedRange,
 };
 use zinc_flux_cluster::{
     self as cluster, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT, RegionRequest, RegionResponse,
@@ -22,7 +25,12 @@ use zinc_flux_ledger::{self as ledger, CommandOutcome, QuantityId};
 
 use super::commands::describe_refusal;
 use super::{ApiError, ApiResult, JsonResult, Registry, Session, expect_response};
+use crate::http::mirrors::{CellSource, Member, MirrorKey};
 use crate::http::operations::encode_operation;
+
+/// The leader answers readers at this interval too.
+const SCAN_PERIOD: Duration = Duration::from_millis(30);
+const NO_CELLS: &[u8] = b"{}";
 
 /// Reads a page of the region's committed commands.
 #[utoipa::path(get, path = "/v1/regions/{region}/feed", params(FeedQuery),
@@ -49,15 +57,30 @@ pub async fn stream_changes(
     Extension(mut session): Extension<Session>,
     Path(region): Path<u32>,
     Query(query): Query<ChangeQuery>,
-) -> ApiResult<impl IntoResponse> {
+) -> ApiResult<Response> {
+    let permit = session.server.streams.reserve_amount(1)?;
+    let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
+    let mut quantities = session
+        .translate_quantities(|registry| registry.parse_selection(query.quantities.as_deref()))
+        .await?;
+    if let Some(quantities) = &mut quantities {
+        quantities.sort_unstable();
+        quantities.dedup();
+    }
+    let has_cells = quantities.as_ref().is_none_or(|list| !list.is_empty());
+    let key = MirrorKey {
+        region,
+        source: CellSource::Committed(quantities),
+        period: SCAN_PERIOD,
+    };
+    let member = has_cells.then(|| session.server.mirrors.join_mirror(key, Vec::new()));
     let mut reader = ChangeReader {
-        _permit: session.server.streams.reserve_amount(1)?,
-        cursor: query.cursor.as_deref().map(parse_cursor).transpose()?,
-        quantities: session
-            .translate_quantities(|registry| registry.parse_selection(query.quantities.as_deref()))
-            .await?,
+        member: member.transpose()?,
+        cursor: cursor.map(|cursor| cursor.0),
+        cell_position: cursor.and_then(|cursor| cursor.1),
         region,
         session,
+        _permit: permit,
     };
     let first_line = reader.read_line().await?;
     let later_lines = stream::try_unfold(reader, |mut reader| async move {
@@ -67,91 +90,141 @@ pub async fn stream_changes(
             .map_err(|error| io::Error::other(error.0))?;
         io::Result::Ok(Some((line, reader)))
     });
-    let body = Body::from_stream(stream::iter([Ok(first_line)]).chain(later_lines));
-    let headers = [
-        ("content-type", "application/x-ndjson"),
-        // Otherwise nginx holds the lines until they fill its buffer.
-        ("x-accel-buffering", "no"),
-    ];
-    Ok((headers, body))
+    let lines = stream::iter([Ok(first_line)]).chain(later_lines);
+    let parts = lines
+        .map_ok(|line| stream::iter(line.map(Ok)))
+        .try_flatten();
+    Ok(build_stream_response("application/x-ndjson", parts))
 }
+
+pub(super) fn build_stream_response(
+    content_type: &'static str,
+    parts: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Response {
+    // Otherwise nginx holds the parts until they fill its buffer.
+    let headers = [("content-type", content_type), ("x-accel-buffering", "no")];
+    (headers, Body::from_stream(parts)).into_response()
+}
+
+/// The ID of a mirror, and the version of it that a reader has.
+type CellPosition = (u64, u64);
 
 struct ChangeReader {
     session: Session,
     region: u32,
-    quantities: Option<Vec<QuantityId>>,
+    /// It is absent if the reader follows no cells.
+    member: Option<Member>,
     cursor: Option<ChangeCursor>,
+    cell_position: Option<CellPosition>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl ChangeReader {
-    async fn read_line(&mut self) -> ApiResult<Bytes> {
-        // Revoking the token ends its streams.
-        self.session.renew_authentication()?;
-        self.session.require_scope(Scope::Read)?;
-        self.session.require_confirmed_token()?;
+    /// Returns the text before the cells, the cells, which readers may share, and the rest.
+    async fn read_line(&mut self) -> ApiResult<[Bytes; 3]> {
+        self.session.renew_read_access()?;
         let request = RegionRequest::ReadChanges {
             cursor: self.cursor,
-            quantities: self.quantities.clone(),
+            quantities: Some(Vec::new()),
         };
         let response = self.session.call_region(self.region, request).await?;
-        expect_response!(RegionResponse::Changes(changes) = response);
+        expect_response!(RegionResponse::Changes(mut changes) = response);
         self.cursor = Some(changes.cursor);
-        let commands = encode_page(&mut self.session, &changes.commands).await?;
-        let changes = self
-            .session
-            .translate_quantities(|registry| encode_changes(registry, &changes, commands.clone()))
-            .await?;
+        let cells = self.read_cells(&mut changes).await?;
+        let arrived_accounts = changes.arrived_accounts.iter();
+        let changes = ChangeSet {
+            cursor: format_cursor(changes.cursor, self.cell_position),
+            tick: changes.tick,
+            is_snapshot: changes.is_snapshot,
+            cells: BTreeMap::new(),
+            commands: encode_page(&mut self.session, &changes.commands).await?,
+            arrived_accounts: arrived_accounts
+                .map(|account| AccountKey(account.0))
+                .collect(),
+        };
         let mut line = serde_json::to_vec(&changes).map_err(ApiError::from_internal)?;
         line.push(b'\n');
-        self.session.get_response_share().track_buffer(line.into())
+        let offset = memchr::memmem::find(&line, NO_CELLS).expect("the first object is `cells`");
+        let line = self
+            .session
+            .get_response_share()
+            .track_buffer(line.into())?;
+        Ok([
+            line.slice(..offset),
+            cells,
+            line.slice(offset + NO_CELLS.len()..),
+        ])
+    }
+
+    /// Returns the changed cells as of `changes` or later, and adjusts its `tick` and `is_snapshot`.
+    async fn read_cells(&mut self, changes: &mut cluster::ChangeSet) -> ApiResult<Bytes> {
+        let Some(member) = &mut self.member else {
+            return Ok(Bytes::from_static(NO_CELLS));
+        };
+        let (start_time, log_index) = (Instant::now(), changes.cursor.log_index);
+        let sample = member.wait_for_sample(|sample| {
+            sample.start_time > start_time
+                || (sample.result.as_ref())
+                    .is_ok_and(|mirror| mirror.get_scan().origin >= log_index)
+        });
+        let mirror = match &sample.await.result {
+            // Its heir sends the remaining commands.
+            Err(error) if error.0.code == "region_removed" => {
+                return Ok(Bytes::from_static(NO_CELLS));
+            }
+            result => result.clone()?,
+        };
+        let id = member.get_mirror_id();
+        let base_version = (self.cell_position.replace((id, mirror.get_version())))
+            .filter(|&position| {
+                position.0 == id && position.1 <= mirror.get_version() && !changes.is_snapshot
+            })
+            .map(|(_, version)| version);
+        (changes.tick, changes.is_snapshot) = (mirror.get_scan().tick, base_version.is_none());
+        if let Some(range) = mirror.get_scan().ranges.last() {
+            (self
+                .session
+                .translate_quantities(|registry| registry.get_name(range.quantity)))
+            .await?;
+        }
+        let texts = &self.session.server.changed_cells;
+        texts
+            .encode_cells(&self.session, (id, mirror), base_version)
+            .await
     }
 }
 
-fn parse_cursor(text: &str) -> ApiResult<ChangeCursor> {
-    match text.split('-').map(str::parse).collect::<Vec<_>>()[..] {
-        [Ok(tracker_id), Ok(log_index), Ok(feed_sequence)] => Ok(ChangeCursor {
-            tracker_id,
-            log_index,
-            feed_sequence,
-        }),
+fn format_cursor(cursor: ChangeCursor, cell_position: Option<CellPosition>) -> String {
+    let suffix = cell_position.map_or_else(String::new, |(id, version)| format!("-{id}-{version}"));
+    format!(
+        "{}-{}-{}{suffix}",
+        cursor.tracker_id, cursor.log_index, cursor.feed_sequence
+    )
+}
+
+fn parse_cursor(text: &str) -> ApiResult<(ChangeCursor, Option<CellPosition>)> {
+    let numbers = text
+        .split('-')
+        .map(str::parse)
+        .collect::<Result<Vec<_>, _>>();
+    match numbers.as_deref() {
+        Ok(&[tracker_id, log_index, feed_sequence, ref rest @ ..])
+            if matches!(rest.len(), 0 | 2) =>
+        {
+            let cursor = ChangeCursor {
+                tracker_id,
+                log_index,
+                feed_sequence,
+            };
+            Ok((
+                cursor,
+                rest.first_chunk().map(|&[id, version]| (id, version)),
+            ))
+        }
         _ => Err(ApiError::from_invalid(format!(
             "cursor {text:?} is not from a change set"
         ))),
     }
-}
-
-fn encode_changes(
-    registry: Registry<'_>,
-    changes: &cluster::ChangeSet,
-    commands: FeedPage,
-) -> ApiResult<ChangeSet> {
-    let ChangeCursor {
-        tracker_id,
-        log_index,
-        feed_sequence,
-    } = changes.cursor;
-    let columns = changes.cells.iter().map(|(quantity, cells)| {
-        (
-            *quantity,
-            cells
-                .iter()
-                .map(|&(cell, value)| (cell, Amount(value)))
-                .collect(),
-        )
-    });
-    Ok(ChangeSet {
-        cursor: format!("{tracker_id}-{log_index}-{feed_sequence}"),
-        tick: changes.tick,
-        is_snapshot: changes.is_snapshot,
-        cells: registry.key_by_name(columns)?,
-        commands,
-        arrived_accounts: changes
-            .arrived_accounts
-            .iter()
-            .map(|account| AccountKey(account.0))
-            .collect(),
-    })
 }
 
 async fn encode_page(session: &mut Session, page: &ledger::FeedPage) -> ApiResult<FeedPage> {

@@ -12,6 +12,7 @@ pub(super) mod metrics;
 pub(super) mod reads;
 pub(super) mod salvage;
 pub(super) mod status;
+pub(super) mod subscriptions;
 pub(super) mod tokens;
 pub(super) mod topology;
 pub(super) mod upgrade;
