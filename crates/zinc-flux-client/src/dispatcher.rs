@@ -23,6 +23,7 @@ use crate::region::{Region, Retry, SharedResult, Step};
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::submissions::SubmissionReceiver;
 use crate::transport::Transport;
+use crate::window::HedgeBudget;
 
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -60,6 +61,7 @@ impl Dispatcher {
             step: Step {
                 now,
                 pool: Pool::new(kind, transport.clone(), event_sender),
+                hedge_budget: HedgeBudget::new(now),
                 finished_commands: Vec::new(),
             },
             transport,
@@ -226,7 +228,7 @@ impl Dispatcher {
         self.step.pool.check_streams(due_time);
         let mut busy_regions = std::mem::take(&mut self.busy_regions);
         busy_regions.retain(|&id| {
-            get_region(&mut self.regions, id).check_silence(due_time);
+            get_region(&mut self.regions, id).check_silence(&mut self.step, due_time);
             self.advance_region(id);
             let region = get_region(&mut self.regions, id);
             region.repeat_stragglers(self.step.now, &mut self.step.pool);

@@ -234,6 +234,13 @@ impl Pool {
         true
     }
 
+    /// Returns whether the node at `url` has left a ping unanswered for [`MIN_SILENCE`] until `time`.
+    pub fn is_ping_overdue(&self, time: Instant, url: &NodeUrl) -> bool {
+        let stream = self.stream_ids.get(url).map(|id| &self.streams[id]);
+        stream
+            .is_none_or(|stream| stream.is_pinged && time - stream.activity_time >= 2 * MIN_SILENCE)
+    }
+
     /// Pings the silent streams, reports the dead ones as closed, and drops the idle ones.
     pub fn check_streams(&mut self, now: Instant) {
         let ping_timeout = (self.transport.config.command_attempt_timeout).max(CONNECT_TIMEOUT);

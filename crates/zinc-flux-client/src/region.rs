@@ -19,7 +19,7 @@ use crate::pending::{FinishedCommand, PendingCommand};
 use crate::pool::{MIN_SILENCE, Pool};
 use crate::routes::{NodeUrl, Routes};
 use crate::serial_map::SerialMap;
-use crate::window::Window;
+use crate::window::{HedgeBudget, Window};
 
 /// A region counts as silent after this multiple of its latest reply time.
 const SILENCE_MULTIPLE: u32 = 3;
@@ -54,6 +54,7 @@ pub(crate) struct Retry {
 pub(crate) struct Step {
     pub now: Instant,
     pub pool: Pool,
+    pub hedge_budget: HedgeBudget,
     pub finished_commands: Vec<FinishedCommand>,
 }
 
@@ -194,9 +195,12 @@ impl Region {
         let problem = error.as_problem();
         let is_refused = error.get_status() == Some(429);
         let is_overloaded = problem.is_some_and(|problem| problem.code == "overloaded");
-        // An overloaded leader is still the best node. If it is cut off, the silence shows that.
-        self.has_target_failed |=
-            !is_refused && (!is_overloaded || is_silent) && self.target == *url;
+        let is_unresolved = problem.is_some_and(|problem| problem.code == "account_unresolved");
+        // A leader that is overloaded or waits for the registry is still the best node. If it is cut
+        // off, the silence shows that.
+        let is_from_leader =
+            (is_overloaded || is_unresolved) && !(is_silent && step.hedge_budget.take_token(now));
+        self.has_target_failed |= !is_refused && !is_from_leader && self.target == *url;
         let has_open_attempt = !attempts.is_empty();
         if has_open_attempt && !is_refused {
             return None;
@@ -270,9 +274,14 @@ impl Region {
         (self.silence_start).is_some_and(|start| now - start >= silence.min(self.max_silence))
     }
 
-    /// Fails the target if the region was silent until `time`.
-    pub fn check_silence(&mut self, time: Instant) {
-        self.has_target_failed |= !self.sent_commands.is_empty() && self.is_silent(time);
+    /// Fails the target if the region was silent until `time`. Beyond the budget, the node must be
+    /// silent too, or the region for its longest timeout.
+    pub fn check_silence(&mut self, step: &mut Step, time: Instant) {
+        if !self.has_target_failed && !self.sent_commands.is_empty() && self.is_silent(time) {
+            self.has_target_failed = step.pool.is_ping_overdue(time, &self.target)
+                || (self.silence_start).is_some_and(|start| time - start >= self.max_silence)
+                || step.hedge_budget.take_token(step.now);
+        }
     }
 
     pub fn has_target_failed(&self) -> bool {

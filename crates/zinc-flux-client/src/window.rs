@@ -68,6 +68,35 @@ impl Window {
     }
 }
 
+/// Limits how often a client gives up on a silent region's node that still answers pings. That node
+/// is either cut off from its peers, which is rare, or slow, and then other nodes only add load.
+pub(crate) struct HedgeBudget {
+    token_count: f64,
+    refill_time: Instant,
+}
+
+impl HedgeBudget {
+    /// Covers the regions that the loss of a zone makes silent at once.
+    const CAPACITY: f64 = 256.0;
+    const TOKENS_PER_S: f64 = 8.0;
+
+    pub fn new(now: Instant) -> Self {
+        Self {
+            token_count: Self::CAPACITY,
+            refill_time: now,
+        }
+    }
+
+    pub fn take_token(&mut self, now: Instant) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.refill_time, now);
+        self.token_count =
+            Self::CAPACITY.min(self.token_count + elapsed.as_secs_f64() * Self::TOKENS_PER_S);
+        let has_token = self.token_count >= 1.0;
+        self.token_count -= f64::from(has_token);
+        has_token
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -100,6 +129,19 @@ mod tests {
                 let budget = MIN_WINDOW_LENGTH.max(capacity / RESULTS_PER_INCREMENT);
                 assert!(refusal_count <= budget, "{refusal_count} of {capacity}");
             }
+        }
+    }
+
+    #[test]
+    fn hedges_are_limited_to_a_burst_and_then_to_a_rate() {
+        let now = Instant::now();
+        let mut budget = HedgeBudget::new(now);
+        for (time_s, expected_count) in [(0, 256), (2, 16), (1000, 256)] {
+            let time = now + Duration::from_secs(time_s);
+            assert_eq!(
+                (0..1000).filter(|_| budget.take_token(time)).count(),
+                expected_count
+            );
         }
     }
 
