@@ -17,7 +17,7 @@ use self::node_groups::NodeGroups;
 use self::restart_history::{CrashLoop, RestartHistory};
 use super::placement::is_same_node_set;
 use crate::message::peer::{Demotion, GroupReport, NodeReport, ReplicaSummary, ReportContinuity};
-use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
+use crate::message::{ClusterView, RegionStatus, ReplicaNodes, ShardId};
 
 /// A node is live for this long after a report.
 pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -291,6 +291,13 @@ impl Observations {
     fn get_leader_report(&self, group: GroupId) -> Option<&GroupReport> {
         let (claim, is_leader) = self.find_claim(group)?;
         is_leader.then_some(&claim.report)
+    }
+
+    /// Returns whether the leader of `shard` has read every region.
+    pub fn is_shard_complete(&self, shard: ShardId) -> bool {
+        (self.get_group_report(shard.get_group()))
+            .and_then(|report| report.shard_status.as_ref())
+            .is_some_and(|status| status.is_complete)
     }
 
     pub fn get_region_status(&self, group: GroupId) -> Option<&RegionStatus> {

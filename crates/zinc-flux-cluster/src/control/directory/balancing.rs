@@ -1,7 +1,7 @@
 //! Decides when regions move for their load: off slow nodes, into packed sets and between leaders.
 //!
-//! Invariant: only a slow or overloaded leader makes a region move beyond the budget, or before
-//! its cooldown has ended.
+//! Invariant: only an overloaded leader makes a region move beyond a budget, and only that or a slow
+//! one before its cooldown has ended.
 
 mod move_budget;
 
@@ -18,6 +18,13 @@ use crate::control::placement::{Planner, RegionLoad};
 use crate::message::{ClusterView, ReplicaNodes};
 use move_budget::MoveBudget;
 
+/// Packing and balancing may move one region in this many, or the minimum, per minute.
+const REGIONS_PER_MOVE: usize = 5;
+const MIN_MOVE_COUNT: usize = 16;
+/// The same for the active regions that leave slow nodes. In a cluster that is short of CPU, each new
+/// leader would be slow next.
+const ACTIVE_REGIONS_PER_EVACUATION: usize = 2;
+const MIN_EVACUATION_COUNT: usize = 128;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 /// The time for which balancing moves no region after the cut of an export or a backup.
@@ -45,6 +52,7 @@ pub(super) struct Balancer {
     move_start_times: FxHashMap<GroupId, Duration>,
     slow_nodes: SlowNodes,
     budget: MoveBudget,
+    evacuation_budget: MoveBudget,
 }
 
 impl Balancer {
@@ -60,6 +68,7 @@ impl Balancer {
             move_start_times: FxHashMap::default(),
             slow_nodes: SlowNodes::default(),
             budget: MoveBudget::default(),
+            evacuation_budget: MoveBudget::default(),
         }
     }
 
@@ -141,13 +150,21 @@ impl Balancer {
         max_move_count: usize,
     ) {
         let may_copy = !self.is_paused_for_download;
-        for group in planner.plan_evacuation(may_copy, max_move_count) {
+        let budget = &mut self.evacuation_budget;
+        let capacity = planner.count_active_regions() / ACTIVE_REGIONS_PER_EVACUATION;
+        budget.refill(observations.now, capacity.max(MIN_EVACUATION_COUNT));
+        let change_count = planner.get_changes().len();
+        for group in
+            planner.plan_evacuation(may_copy, max_move_count, budget.count_remaining_moves())
+        {
             self.slow_nodes.record_move(observations.now, group);
         }
+        budget.spend_moves(planner.get_changes().len() - change_count);
         planner.record_cause("slow node");
         for (shard, placement) in view.iter_shards() {
             let (group, nodes) = (shard.get_group(), &placement.nodes);
-            if placement.is_created && observations.is_placed_on(group, nodes) {
+            // The next leader of an incomplete shard would begin its scan again.
+            if observations.is_shard_complete(shard) && observations.is_placed_on(group, nodes) {
                 planner.plan_shard_evacuation(group, nodes);
             }
         }
@@ -164,7 +181,10 @@ impl Balancer {
         max_move_count: usize,
     ) {
         let now = observations.now;
-        self.budget.refill(now, view.regions.len());
+        self.budget.refill(
+            now,
+            (view.regions.len() / REGIONS_PER_MOVE).max(MIN_MOVE_COUNT),
+        );
         let budgeted_count = max_move_count.min(self.budget.count_remaining_moves());
         let unsettled_count = (view.iter_groups())
             .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))

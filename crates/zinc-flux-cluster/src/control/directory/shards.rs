@@ -82,10 +82,7 @@ pub(super) fn plan_shard_move(
         (shards.filter(|shard| is_same_node_set(&shard.nodes, nodes))).count()
     };
     let (shard, _) = view.iter_shards().find(|(shard, placement)| {
-        let report = observations.get_group_report(shard.get_group());
-        let status = report.and_then(|report| report.shard_status.as_ref());
-        status.is_some_and(|status| status.is_complete)
-            && placement.is_created
+        observations.is_shard_complete(*shard)
             && count_shards(&placement.nodes) > 1
             && is_movable(shard.get_group(), &placement.nodes)
     })?;

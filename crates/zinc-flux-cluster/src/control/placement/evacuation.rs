@@ -24,10 +24,26 @@ impl Planner<'_> {
         }
     }
 
-    /// Gives the regions of slow nodes a leader and a follower that are not slow. At most
+    fn is_active(&self, region: usize) -> bool {
+        self.is_fast(region) || self.region_loads[region].command_load >= MIN_COMMAND_LOAD
+    }
+
+    /// Returns the number of regions that would leave a slow node.
+    pub fn count_active_regions(&self) -> usize {
+        (0..self.regions.len())
+            .filter(|&region| self.is_active(region))
+            .count()
+    }
+
+    /// Gives up to `max_region_count` regions of slow nodes a leader and a follower that are not slow. At most
     /// `max_move_count` go to another replica set, because their own is too busy. Without
     /// `may_copy`, only leaderships move. Returns the fast regions that get another leader.
-    pub fn plan_evacuation(&mut self, may_copy: bool, max_move_count: usize) -> Vec<GroupId> {
+    pub fn plan_evacuation(
+        &mut self,
+        may_copy: bool,
+        max_move_count: usize,
+        max_region_count: usize,
+    ) -> Vec<GroupId> {
         let max_loads: BTreeMap<_, _> = (self.nodes.iter())
             .filter(|(_, load)| load.is_slow)
             .map(|(&node, load)| {
@@ -41,13 +57,16 @@ impl Planner<'_> {
             let nodes = self.get_region_nodes(region);
             nodes.iter().any(|node| max_loads.contains_key(node))
                 && self.can_move_urgently(region)
-                && (self.is_fast(region)
-                    || self.region_loads[region].command_load >= MIN_COMMAND_LOAD)
+                && self.is_active(region)
         }));
         regions.sort_by_key(|&region| !self.is_fast(region));
         let mut remaining_count = if may_copy { max_move_count } else { 0 };
         let (mut repaired_sets, mut moved_groups) = (BTreeMap::new(), Vec::new());
+        let max_change_count = self.changes.len().saturating_add(max_region_count);
         for region in regions {
+            if self.changes.len() >= max_change_count {
+                break;
+            }
             let old_nodes = self.get_region_nodes(region).clone();
             let mut set = old_nodes.clone();
             set.sort_unstable();

@@ -117,7 +117,7 @@ impl Scenario {
         });
         self.plan_repairs(&mut planner);
         (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
-        planner.plan_evacuation(true, 4);
+        planner.plan_evacuation(true, 4, usize::MAX);
         planner.plan_isolation(true, 4);
         planner.plan_relief(10);
         planner.plan_consolidation(60);

@@ -1,12 +1,9 @@
-//! Limits the moves that only make a placement cheaper or more even.
+//! Limits the moves that no failure requires.
 //!
-//! Invariant: they move at most a fifth of the regions at once, and a fifth per minute after that.
+//! Invariant: a budget permits its capacity at once, and as much per minute after that.
 
 use std::time::Duration;
 
-const REGIONS_PER_MOVE: usize = 5;
-/// The budget of a small world.
-const MIN_MOVE_COUNT: usize = 16;
 const REFILL_DURATION: Duration = Duration::from_secs(60);
 /// Replica sets are emptied only after they have been surplus for this long.
 const MIN_SURPLUS_DURATION: Duration = Duration::from_secs(30);
@@ -22,8 +19,8 @@ pub(super) struct MoveBudget {
 }
 
 impl MoveBudget {
-    pub fn refill(&mut self, now: Duration, region_count: usize) {
-        self.capacity = (region_count / REGIONS_PER_MOVE).max(MIN_MOVE_COUNT);
+    pub fn refill(&mut self, now: Duration, capacity: usize) {
+        self.capacity = capacity;
         let elapsed = now - std::mem::replace(&mut self.refill_time, now);
         let refill_count = self.capacity as f64 * elapsed.div_duration_f64(REFILL_DURATION);
         self.spent_count = (self.spent_count - refill_count).max(0.0);
