@@ -77,7 +77,10 @@ pub enum PeerResponse {
     /// The `ClusterStatus` of a large world.
     EncodedStatus(Bytes),
     Probe(Box<ReplicaProbe>),
-    Regions(RegionSet),
+    Regions {
+        regions: RegionSet,
+        is_world_running: bool,
+    },
     /// The version of the directory's view, and the update to it.
     View(LogId, ViewUpdate),
     DiskSynced,

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{
-    AccountId, AccountPointer, CutMarker, MissingAccount, ParcelId, RegionId, mix_bits,
+    AccountId, AccountPointer, CutMarker, KnownAccount, MissingAccount, ParcelId, RegionId,
+    RegionState, mix_bits,
 };
 use zinc_flux_replication::{GroupId, LogId};
 
@@ -165,11 +166,18 @@ pub(crate) struct ListRequest {
     pub reset: Grant,
     pub shard_count: u32,
     pub first_account: AccountId,
+    /// Whether the world's start waits for this scan, so that no region can have changed.
+    pub is_initial: bool,
 }
 
 impl ListRequest {
     pub fn includes_account(&self, account: AccountId) -> bool {
         ShardId::for_account(account, self.shard_count) == self.reset.shard
+    }
+
+    pub fn read_page(&self, state: &RegionState) -> Vec<KnownAccount> {
+        let is_included = |account| self.includes_account(account);
+        state.list_known_accounts(self.first_account, MAX_BATCH_ACCOUNT_COUNT, is_included)
     }
 }
 

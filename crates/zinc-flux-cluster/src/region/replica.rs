@@ -38,7 +38,9 @@ use crate::config::NodeRole;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
-use crate::message::{AnyRegionRequest, RegionPeerRequest, RegionRequest, get_group_id};
+use crate::message::{
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
+};
 use crate::request::ReplyTo;
 
 /// A tick is expected to commit within this time after it is due.
@@ -315,6 +317,14 @@ impl Replica {
             // Any committed state satisfies this request, and no border has been replaced yet.
             let report = self.state.capture_cut_report();
             return respond_with_cut(context, report, (reply_to, Vec::new()));
+        }
+        if let AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(list)) = request
+            && list.is_initial
+            && !context.routes.get_view().is_running()
+        {
+            let response =
+                RegionResponse::KnownAccounts(list.read_page(&self.state), self.state.get_marker());
+            return context.respond(reply_to, Ok(Response::Region(response)));
         }
         // The origin's view has each quantity of a read, so the region will add a missing one.
         let lacks_quantity = matches!(&request, AnyRegionRequest::Public(read)

@@ -286,8 +286,10 @@ impl ShardLeader {
             }
         }
         let view = context.routes.get_view();
+        let is_created =
+            (view.shards.get(self.shard.0 as usize)).is_some_and(|shard| shard.is_created);
         if self.scan.is_none()
-            && view.is_running()
+            && (view.is_running() || (is_created && !state.is_complete))
             && self.next_scan_time.take_if(|time| *time <= now).is_some()
         {
             let request = ListRequest {
@@ -297,6 +299,7 @@ impl ShardLeader {
                 },
                 shard_count: state.shard_count,
                 first_account: AccountId(0),
+                is_initial: !state.is_complete,
             };
             self.scan = Some(Scan::new(request, self.detector.create_listings()));
             self.closed_duplicates

@@ -138,9 +138,13 @@ impl Scan {
     }
 
     fn handle_region_list(&mut self, context: &Context, result: RequestResult) {
-        if let Ok(Response::Control(ControlResponse::Peer(PeerResponse::Regions(regions)))) = result
+        if let Ok(Response::Control(ControlResponse::Peer(PeerResponse::Regions {
+            regions,
+            is_world_running,
+        }))) = result
         {
             self.has_regions = true;
+            self.request.is_initial &= !is_world_running;
             self.queued_pages.extend(
                 regions
                     .iter()

@@ -398,7 +398,8 @@ impl DirectoryLeader {
         ))
     }
 
-    /// Audits a new world once its regions are placed, and then starts it once all its groups are.
+    /// Audits a new world once its regions are placed, and then starts it once all its groups are and
+    /// the registry has read them.
     fn advance_creation(&mut self, context: &mut Context, state: &DirectoryState) {
         let view = &state.view;
         if view.world.is_none() || view.is_running() || self.is_starting_world {
@@ -420,7 +421,10 @@ impl DirectoryLeader {
                 self.audits
                     .begin_initial_audit(context, state, &self.observations);
             }
-        } else if view.count_created_shards().is_some() && view.iter_groups().all(is_placed) {
+        } else if view.count_created_shards().is_some()
+            && (view.iter_shards()).all(|(shard, _)| self.observations.is_shard_complete(shard))
+            && view.iter_groups().all(is_placed)
+        {
             self.is_starting_world =
                 propose_command(context, &DirectoryCommand::StartWorld).is_some();
         }

@@ -463,7 +463,17 @@ impl DirectoryLeader {
                 PeerResponse::View(view.version, view.encode_update(*base_version)).into()
             }
             Peer(PeerRequest::ListRegions) => {
-                PeerResponse::Regions(view.iter_regions().map(|(id, _)| id).collect()).into()
+                // The initial audit shows that every region exists.
+                if state.iter_complete_audits().next().is_none() {
+                    view.require_running()?;
+                }
+                let regions = view.iter_regions().map(|(id, _)| id).collect();
+                let is_world_running = view.is_running();
+                PeerResponse::Regions {
+                    regions,
+                    is_world_running,
+                }
+                .into()
             }
             Public(ControlRequest::SetMemberState { node, .. }) => ControlResponse::Member {
                 state: view.get_member(*node)?.state,
