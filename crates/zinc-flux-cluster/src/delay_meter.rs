@@ -102,7 +102,8 @@ impl DelayMeter {
         let mut delays = self.window_delays;
         delays.sort_unstable();
         let peak = self.window_peaks.into_iter().max()?;
-        let sustained = delays[1];
+        // The histogram rounds up, and equal samples must not make a delay exceed their peak.
+        let sustained = delays[1].min(peak);
         (!sustained.is_zero() && !self.is_stale(now)).then_some(Delay { sustained, peak })
     }
 }
@@ -199,7 +200,7 @@ mod tests {
 
     #[test]
     fn delay_rises_after_two_slow_seconds_of_three() {
-        let (fast, slow) = (Some(2500), Some(20_500));
+        let (fast, slow) = (Some(2500), Some(20_000));
         assert_eq!(measure_delays_us(&[2, 2, 2], 0), [fast; 3]);
         assert_eq!(measure_delays_us(&[5, 5, 5], 0), [fast, slow, fast]);
         assert_eq!(measure_delays_us(&[6, 0, 6], 0), [slow, slow, fast]);
@@ -227,7 +228,7 @@ mod tests {
     #[test]
     fn delay_is_unknown_without_recent_samples() {
         assert_eq!(measure_delays_us(&[100], 0), [None; 3]);
-        assert_eq!(measure_delays_us(&[100, 100], 0), [Some(20_500); 3]);
+        assert_eq!(measure_delays_us(&[100, 100], 0), [Some(20_000); 3]);
         assert_eq!(measure_delays_us(&[100, 100], 2), [None; 3]);
     }
 }
