@@ -17,11 +17,6 @@ pub fn simulate_workload(
     tuning: Tuning,
     recorder: &mut Recorder,
 ) -> anyhow::Result<Report> {
-    anyhow::ensure!(
-        !(plan.workload.faults.iter())
-            .any(|fault| matches!(fault.kind, FaultKind::CrashingPhysics { .. })),
-        "the fault crashing_physics needs real processes; use `run`"
-    );
     let load_end_s = plan.get_load_end().as_secs_f64();
     let mut next_progress_s = 0;
     let mut batch = Vec::new();

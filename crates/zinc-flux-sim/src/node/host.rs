@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_cluster::{CommitOutcome, HostEvent, HostEventKind, Now, RegionTick, TickError};
+use zinc_flux_cluster::{
+    CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionTick, TickError,
+};
 use zinc_flux_ledger::{Command, CommandError, CommandOutcome, CommandReply, QuantityId, RegionId};
 use zinc_flux_workload::history::{
     RegionEvent, RegionObservation, TickObservation, to_microseconds,
@@ -13,6 +15,7 @@ use zinc_flux_workload::history::{
 use zinc_flux_workload::{DueTick, FrameLoop, Observation, TickGenerator};
 
 use super::added_regions::{AddedRegions, FIRST_ADDED_REGION};
+use super::event_checker::EventChecker;
 use super::role::Role;
 use super::{Environment, NodeContext};
 use crate::FaultPath;
@@ -42,6 +45,9 @@ pub(crate) struct Host {
     pub physics_faults: BTreeMap<RegionId, PhysicsFault>,
     /// The commands that a region's ticks execute until the account registry has answered.
     pub tick_commands: Vec<(RegionId, Command)>,
+    /// Whether a tick has ended the process.
+    pub has_crashed: bool,
+    event_checker: EventChecker,
     frame_loop: FrameLoop,
     generator: TickGenerator,
     running_ticks: Vec<RunningTick>,
@@ -55,6 +61,8 @@ impl Host {
         Self {
             physics_faults: BTreeMap::new(),
             tick_commands: Vec::new(),
+            has_crashed: false,
+            event_checker: EventChecker::default(),
             frame_loop: FrameLoop::new(environment.plan.clone(), context.index),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
@@ -82,6 +90,9 @@ impl Host {
         tracing::debug!(%region, event = ?event.kind);
         if region >= FIRST_ADDED_REGION {
             return self.added_regions.handle_event(run_time, event);
+        }
+        if !self.event_checker.check_event(event) {
+            context.record_error(format_args!("{event:?} is out of order"));
         }
         match event.kind {
             HostEventKind::RegionAcquired { .. } => self.frame_loop.add_region(run_time, region),
@@ -121,6 +132,14 @@ impl Host {
             && let Some(due) = self.frame_loop.poll_tick(run_time)
         {
             match role.get_core_mut().begin_tick(now, due.region) {
+                Ok(_)
+                    if environment
+                        .plan
+                        .has_crashing_physics(due.region, due.begin_time) =>
+                {
+                    self.has_crashed = true;
+                    return;
+                }
                 Ok(tick) => self.run_physics(environment, context, role, tick, due),
                 Err(TickError::Backpressure { .. }) => {
                     context.coverage.mark_path(FaultPath::TickBackpressure)
@@ -133,7 +152,9 @@ impl Host {
             .running_ticks
             .extract_if(.., |running| running.end_time <= run_time)
         {
-            running.finish(environment, context, role, now);
+            if let Some(commit_id) = running.finish(environment, context, role, now) {
+                self.event_checker.record_commit(commit_id);
+            }
             if let Some(core) = role.get_node_core_mut() {
                 self.frame_loop.shift_frames(core.take_frame_shift_s());
             }
@@ -231,7 +252,7 @@ impl RunningTick {
         context: &mut NodeContext,
         role: &mut dyn Role,
         now: Now,
-    ) {
+    ) -> Option<CommitId> {
         if self.has_panicked || context.rng.f64() < environment.options.tick_rollback_probability {
             context.coverage.mark_path(FaultPath::TickRolledBack);
             role.get_core_mut()
@@ -239,19 +260,21 @@ impl RunningTick {
             let is_paused = (role.get_node_core())
                 .and_then(|core| core.get_region_status(self.observation.region))
                 .is_some_and(|status| status.is_paused);
-            return context
+            context
                 .coverage
                 .add_count(FaultPath::RegionPaused, is_paused.into());
+            return None;
         }
         let cost = TICK_COST_PER_VALUE
             * self.tick.get_cell_count()
             * self.tick.get_quantities().len() as u32;
-        match role
+        let result = role
             .get_core_mut()
-            .commit_tick(now, self.tick.seal(cost + self.added_cost))
-        {
+            .commit_tick(now, self.tick.seal(cost + self.added_cost));
+        match result {
             Ok(_) => context.record_observation(Observation::Tick(self.observation.into())),
             Err(_) => context.coverage.mark_path(FaultPath::StaleTickRefused),
         }
+        result.ok()
     }
 }

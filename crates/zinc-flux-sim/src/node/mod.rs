@@ -4,6 +4,7 @@
 
 mod added_regions;
 mod context;
+mod event_checker;
 mod host;
 mod member;
 mod process;
@@ -30,6 +31,9 @@ pub use remote_host::RecordDamage;
 pub(crate) use role::Core;
 use streams::Segment;
 
+/// A process that its physics has crashed is started again after this time.
+const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
+
 pub(crate) struct Node {
     pub context: NodeContext,
     pub disk: SimulatedFileSystem,
@@ -42,6 +46,8 @@ pub(crate) struct Node {
     pub has_started: bool,
     /// Whether the process that is shutting down is followed by another.
     is_restarting: bool,
+    /// When a process starts after such a crash, or `Duration::MAX`.
+    crash_restart_time: Duration,
     /// A powered machine refuses connections to a stopped node; otherwise they go silent.
     is_powered: bool,
     /// Keyed by arrival time and insertion order.
@@ -62,6 +68,7 @@ impl Node {
             steal_pauses: Vec::new(),
             has_started: false,
             is_restarting: false,
+            crash_restart_time: Duration::MAX,
             is_powered: true,
             inputs: BTreeMap::new(),
             input_count: 0,
@@ -91,7 +98,7 @@ impl Node {
             Some(process) => process
                 .get_next_timeout(environment, &self.context)
                 .min(arrival),
-            None => arrival,
+            None => arrival.min(self.crash_restart_time),
         }
     }
 
@@ -132,6 +139,16 @@ impl Node {
                 if is_replaced {
                     self.start_process(environment);
                 }
+            } else if let Some(process) =
+                (self.process.as_ref()).filter(|process| process.host.has_crashed)
+            {
+                let is_replaced = self.is_restarting || !process.is_shutting_down;
+                self.stop_process(environment, StopMode::Kill);
+                if is_replaced {
+                    self.crash_restart_time = time + CRASH_RESTART_DELAY;
+                }
+            } else if self.crash_restart_time <= time {
+                self.start_process(environment);
             }
         }
     }
@@ -187,7 +204,7 @@ impl Node {
     }
 
     pub fn stop_process(&mut self, environment: &Environment, mode: StopMode) {
-        self.is_restarting = false;
+        (self.is_restarting, self.crash_restart_time) = (false, Duration::MAX);
         let context = &mut self.context;
         if mode == StopMode::Terminate {
             if let Some(process) = &mut self.process {

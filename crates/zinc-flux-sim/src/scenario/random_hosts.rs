@@ -103,7 +103,7 @@ fn add_host_fault(scenario: &mut Scenario, at_s: f64, rng: &mut Rng) {
     let duration_s = choose_value(rng, &[0.01, 0.1, 0.25, 0.4, 1.0, 3.5]);
     let (region, time) = (RegionId(rng.u32(..2)), Duration::from_secs_f64(at_s));
     let restart_after_s = duration_s;
-    let (target, kind) = match rng.u8(..8) {
+    let (target, kind) = match rng.u8(..9) {
         0 | 1 => (target, FaultKind::ProcessKill { restart_after_s }),
         2 => (target, FaultKind::PowerLoss { restart_after_s }),
         3 | 4 => (target, FaultKind::ProcessPause { duration_s }),
@@ -117,7 +117,11 @@ fn add_host_fault(scenario: &mut Scenario, at_s: f64, rng: &mut Rng) {
                 },
             )
         }
-        6 => return scenario.actions.push((time, Action::ResetSessions(region))),
+        6 => (
+            FaultTarget::OwnerOfRegion([0, 0]),
+            FaultKind::CrashingPhysics { duration_s },
+        ),
+        7 => return scenario.actions.push((time, Action::ResetSessions(region))),
         _ => {
             let damage = choose_value(
                 rng,
