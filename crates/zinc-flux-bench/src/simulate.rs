@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use zinc_flux::Tuning;
-use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{Observation, Plan, Report};
 
 use crate::history_file::Recorder;

@@ -26,6 +26,10 @@ pub struct SimulationOptions {
     pub publishes_halo: bool,
     /// Whether two of three nodes treat every region as large, and apply its records in background jobs.
     pub uses_state_jobs: bool,
+    /// The size from which every second process encodes or decodes a snapshot in a background job.
+    pub min_snapshot_job_bytes: usize,
+    /// The longest time that a remote host needs to become ready for an assigned region.
+    pub max_terrain_load_duration: Duration,
     /// The memory of a region's accounts from which they are packed.
     pub min_packed_account_bytes: usize,
     /// The probability that a host drops a tick after writing to it.
@@ -53,6 +57,8 @@ impl Default for SimulationOptions {
             max_tick_duration: Duration::ZERO,
             publishes_halo: false,
             uses_state_jobs: false,
+            min_snapshot_job_bytes: 0,
+            max_terrain_load_duration: Duration::ZERO,
             min_packed_account_bytes: 1 << 20,
             tick_rollback_probability: 0.0,
             forwarding_probability: 0.0,

@@ -11,6 +11,16 @@ use self::timeline::{FAULT_START_MS, HOT_REGION, Timeline, format_fault, run_wor
 
 const HOST_COUNT: u32 = 4;
 const SEED_COUNT: u64 = 24;
+/// The failures that compare a region with what its host or the register's client has observed.
+const OBSERVATION_FAILURE_PREFIXES: [&str; 7] = [
+    "link ",
+    "lost_transfer_count",
+    "duplicate_transfer_count",
+    "reordered_transfer_count",
+    "applied_before_durable_count",
+    "region 0: a read returned",
+    "region 0: the write of",
+];
 
 /// Calls `check` with the start and the result of a fault at a different phase for each seed. The hosts
 /// have the indexes 0 to 3, and the storage nodes 4 to 6.
@@ -35,7 +45,7 @@ fn check_takeover(fault: &str, max_ms: u64) {
             takeover_ms <= max_ms && command_ms <= max_ms + 50,
             "start_ms {start_ms}: takeover_ms is {takeover_ms}, command_ms is {command_ms}"
         );
-        assert_eq!(timeline.failover_counts.values().sum::<u64>(), 0);
+        assert_eq!(timeline.failover_count, 0);
     });
 }
 
@@ -106,7 +116,7 @@ fn hosts_keep_their_regions_when_a_storage_node_fails() {
     for kind in ["process_kill", "power_loss"] {
         let fault = format!("kind='{kind}', node_index={HOST_COUNT}, restart_after_s=2");
         check_fault(&fault, 8, |start_ms, timeline| {
-            assert!(timeline.failover_counts.values().sum::<u64>() > 0);
+            assert!(timeline.failover_count > 0);
             assert_eq!(timeline.uncommitted_tick_count, 0, "{kind} at {start_ms}");
             let changes = timeline.list_leader_changes();
             let changes = Vec::from_iter(changes.iter().filter(|change| change.1 >= start_ms));
@@ -119,7 +129,8 @@ fn hosts_keep_their_regions_when_a_storage_node_fails() {
 #[test]
 fn bit_errors_before_the_checksum_unbalance_no_audit_under_random_faults() {
     let run_seed = |index: u64| {
-        let mut scenario = Scenario::generate(3 * index + 2);
+        let seed = 3 * index + 2;
+        let mut scenario = Scenario::generate(seed);
         scenario.workload.players = None;
         scenario
             .actions
@@ -132,7 +143,11 @@ fn bit_errors_before_the_checksum_unbalance_no_audit_under_random_faults() {
         }
         let outcome = scenario.run().unwrap();
         for failure in &outcome.failures {
-            println!("F {index} {}", &failure[..failure.len().min(150)]);
+            let mut prefixes = OBSERVATION_FAILURE_PREFIXES.iter();
+            assert!(
+                prefixes.any(|prefix| failure.starts_with(prefix)),
+                "seed {seed}: {failure}"
+            );
         }
         [FaultPath::RecordDamaged, FaultPath::RecordRefused]
             .map(|path| outcome.coverage.get_count(path))

@@ -18,6 +18,9 @@ use crate::file::{
 use crate::random::{Stream, create_rng, list_log_uniform_amounts};
 use crate::tick_schedule::{LINK_COUNT, TickSchedule};
 
+/// A storage leader keeps the input of a slower region until shortly before its tick.
+const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
+
 /// The clock errors and frame phase of one node.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct NodeTiming {
@@ -242,6 +245,12 @@ impl Plan {
             .schedule
             .get_tick_rate(region, self.schedule.to_frame(time)))
         .get_period()
+    }
+
+    /// Returns whether a transfer has reached `region` at run time `time` once its storage leader holds it.
+    /// It has reached a fast region only when its remote host does.
+    pub fn counts_arrival_at_storage(&self, region: RegionId, time: Duration) -> bool {
+        self.get_tick_period(region, time) > MAX_FAST_TICK_PERIOD
     }
 
     /// Returns whether a tick of `region` at run time `time` ends its process.

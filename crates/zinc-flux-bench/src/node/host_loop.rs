@@ -16,8 +16,6 @@ use crate::framing::encode_message;
 
 /// The interval of a loop that no tick wakes: before the start, and on a storage node.
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A storage leader keeps the input of a slower region until shortly before its tick.
-const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct HostLoop<'a> {
     node: &'a NodeHandle,
@@ -105,10 +103,8 @@ impl<'a> HostLoop<'a> {
                     self.threads.lock_frame_loop().add_region(time, region)
                 }
                 RegionEvent::Released => self.threads.lock_frame_loop().remove_region(region),
-                // A transfer has reached a fast region only when its remote host holds it.
                 RegionEvent::Held { .. }
-                    if self.is_storage
-                        && self.plan.get_tick_period(region, time) <= MAX_FAST_TICK_PERIOD =>
+                    if self.is_storage && !self.plan.counts_arrival_at_storage(region, time) =>
                 {
                     continue;
                 }

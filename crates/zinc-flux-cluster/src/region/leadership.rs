@@ -7,6 +7,7 @@ use zinc_flux_prefetch::prefetch_struct;
 
 use super::apply_jobs::ReplicaState;
 use super::cut_pacing::SnapshotPacer;
+use super::delivery_sender::DeliverySender;
 use super::handover::Handover;
 use super::lease::LeaseManager;
 use super::local_context::LocalContext;
@@ -56,6 +57,8 @@ impl Leadership {
         state: &ReplicaState,
         leader: Box<RegionLeader>,
     ) {
+        // The receipts that have arrived since the previous writer stopped are lost.
+        self.server.delivery_sender = DeliverySender::default();
         let history = self.server.build_history_context(context);
         let mut local = LocalContext::new(context, &mut self.server, state);
         let writes = (self.leases.as_mut()).map(|leases| leases.take_writes(&mut local));

@@ -51,6 +51,8 @@ pub(crate) struct Host {
     frame_loop: FrameLoop,
     generator: TickGenerator,
     running_ticks: Vec<RunningTick>,
+    /// The run time at which a remote host becomes ready for each assigned region.
+    ready_times: BTreeMap<RegionId, Duration>,
     /// The run time until which slow physics occupies the host's only tick thread.
     busy_end_time: Duration,
     added_regions: AddedRegions,
@@ -66,6 +68,7 @@ impl Host {
             frame_loop: FrameLoop::new(environment.plan.clone(), context.index),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
+            ready_times: BTreeMap::new(),
             busy_end_time: Duration::ZERO,
             added_regions: AddedRegions::default(),
         }
@@ -76,6 +79,7 @@ impl Host {
         let end_times = self.running_ticks.iter().map(|running| running.end_time);
         end_times
             .chain((self.frame_loop.get_next_timeout()).map(|time| time.max(self.busy_end_time)))
+            .chain(self.ready_times.values().copied())
             .chain(self.added_regions.get_next_timeout())
             .fold(Duration::MAX, Duration::min)
     }
@@ -88,6 +92,13 @@ impl Host {
     ) {
         let (region, run_time) = (event.region, environment.to_run_time(context.time));
         tracing::debug!(%region, event = ?event.kind);
+        let max_load_duration = environment.options.max_terrain_load_duration;
+        if event.kind == HostEventKind::ReplicaAssigned && !max_load_duration.is_zero() {
+            (self.ready_times).insert(
+                region,
+                run_time + max_load_duration.mul_f64(context.rng.f64()),
+            );
+        }
         if region >= FIRST_ADDED_REGION {
             return self.added_regions.handle_event(run_time, event);
         }
@@ -105,6 +116,13 @@ impl Host {
                 outcome: CommitOutcome::Unknown,
                 ..
             } => context.coverage.mark_path(FaultPath::TickOutcomeUnknown),
+            HostEventKind::InboundSequenceHeld { .. }
+                if context.index >= environment.get_deployment().node_count
+                    && environment.get_deployment().storage_node_count.is_some()
+                    && !environment.plan.counts_arrival_at_storage(region, run_time) =>
+            {
+                return;
+            }
             _ => {}
         }
         if let Some(event) = RegionEvent::from_host_event(event.kind) {
@@ -126,6 +144,9 @@ impl Host {
         now: Now,
     ) {
         let run_time = environment.to_run_time(context.time);
+        for (region, _) in (self.ready_times).extract_if(.., |_, time| *time <= run_time) {
+            role.get_core_mut().set_region_ready(now, region, true);
+        }
         self.added_regions
             .run_ticks(environment, context, role.get_core_mut(), now);
         while self.busy_end_time <= run_time

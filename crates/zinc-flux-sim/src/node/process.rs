@@ -72,10 +72,15 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         tuning: tunings[index as usize % tunings.len()],
         admission: environment.options.admission,
         link_events: true,
+        requires_region_ready: is_host && !environment.options.max_terrain_load_duration.is_zero(),
         // Every third node treats a few groups as many.
         max_slice_group_count: if index % 3 == 1 { 4 } else { 512 },
         max_whole_snapshot_bytes: environment.options.max_whole_snapshot_bytes,
-        min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
+        min_snapshot_job_bytes: if index % 2 == 1 {
+            environment.options.min_snapshot_job_bytes
+        } else {
+            usize::MAX
+        },
         min_state_job_value_count: match environment.options.uses_state_jobs
             && !index.is_multiple_of(3)
         {

@@ -26,6 +26,8 @@ use crate::{Action, Coverage, FaultPath, Flood, SimulationOptions, tasks};
 
 /// How far a key may be dated ahead of its leader's clock.
 const MAX_CLOCK_LAG_MS: f64 = 60_000.0;
+/// The runtime's `min_snapshot_job_bytes`.
+const RUNTIME_SNAPSHOT_JOB_BYTES: usize = 512 << 10;
 const MAX_LISTED_ERROR_COUNT: usize = 3;
 /// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
 const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
@@ -45,6 +47,10 @@ pub fn simulate_workload(
             options.storage.wal_max_bytes,
             options.storage.snapshot_size_multiple,
         ) = (4 << 20, 2);
+    }
+    if plan.workload.deployment.storage_node_count.is_some() {
+        // A takeover waits for these jobs, whose simulated duration ignores their size.
+        options.min_snapshot_job_bytes = RUNTIME_SNAPSHOT_JOB_BYTES;
     }
     let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
     let cluster = start_cluster(plan, options, 0, false);

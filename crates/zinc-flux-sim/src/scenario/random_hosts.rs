@@ -21,6 +21,8 @@ pub(super) fn add_remote_hosts(scenario: &mut Scenario, rng: &mut Rng) {
     };
     (deployment.node_count, deployment.storage_node_count) = (host_count, Some(storage_count));
     scenario.options.host_request_probability = choose_value(rng, &[0.0, 0.3]);
+    scenario.options.max_terrain_load_duration =
+        Duration::from_millis(choose_value(rng, &[0, 0, 20, 1000]));
     for (index, fault) in scenario.workload.faults.iter_mut().enumerate() {
         if retarget_fault(fault, host_count, rng) {
             scenario.options.storage_leader_faults.push(index);

@@ -26,8 +26,8 @@ pub struct Timeline {
     pub uncommitted_tick_count: usize,
     /// When a host was told to stop ticking a region.
     pub releases: Vec<(RegionId, u64)>,
-    /// The elections without a handover, by process.
-    pub failover_counts: BTreeMap<u64, u64>,
+    /// The elections without a handover since the start of the load.
+    pub failover_count: u64,
 }
 
 impl Timeline {
@@ -109,6 +109,7 @@ pub fn run_workload(seed: u64, duration_s: u64, faults: &[String], settings: &[&
     );
     let plan = Arc::new(Plan::new(workload.unwrap()).unwrap());
     let (mut timeline, mut pending_commands) = (Timeline::default(), BTreeMap::new());
+    let mut failover_counts = BTreeMap::new();
     simulate_workload(plan, Tuning::default(), |observation| match observation {
         Observation::Region(observation) => {
             if let RegionEvent::Acquired { term, .. } = observation.event {
@@ -123,7 +124,9 @@ pub fn run_workload(seed: u64, duration_s: u64, faults: &[String], settings: &[&
             }
         }
         Observation::Sample(sample) => {
-            (timeline.failover_counts).insert(sample.process_id, sample.failover_count);
+            let previous_count = failover_counts.insert(sample.process_id, sample.failover_count);
+            timeline.failover_count +=
+                previous_count.map_or(0, |count| sample.failover_count - count);
         }
         Observation::Command(command) => {
             pending_commands.insert(command.key, command.scheduled_us / 1000);
