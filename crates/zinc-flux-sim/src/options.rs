@@ -26,8 +26,9 @@ pub struct SimulationOptions {
     pub publishes_halo: bool,
     /// Whether two of three nodes treat every region as large, and apply its records in background jobs.
     pub uses_state_jobs: bool,
-    /// The size from which every second process encodes or decodes a snapshot in a background job.
-    pub min_snapshot_job_bytes: usize,
+    /// Whether some processes give even the smallest snapshots and records to background jobs, whose duration
+    /// ignores their size. Otherwise all use the runtime's thresholds.
+    pub has_small_jobs: bool,
     /// The longest time that a remote host needs to become ready for an assigned region.
     pub max_terrain_load_duration: Duration,
     /// The memory of a region's accounts from which they are packed.
@@ -57,7 +58,7 @@ impl Default for SimulationOptions {
             max_tick_duration: Duration::ZERO,
             publishes_halo: false,
             uses_state_jobs: false,
-            min_snapshot_job_bytes: 0,
+            has_small_jobs: true,
             max_terrain_load_duration: Duration::ZERO,
             min_packed_account_bytes: 1 << 20,
             tick_rollback_probability: 0.0,

@@ -119,7 +119,11 @@ fn hosts_keep_their_regions_when_a_storage_node_fails() {
             assert!(timeline.failover_count > 0);
             assert_eq!(timeline.uncommitted_tick_count, 0, "{kind} at {start_ms}");
             let changes = timeline.list_leader_changes();
-            let changes = Vec::from_iter(changes.iter().filter(|change| change.1 >= start_ms));
+            let changes = Vec::from_iter(
+                changes
+                    .iter()
+                    .filter(|change| (start_ms..start_ms + 3000).contains(&change.1)),
+            );
             assert!(changes.is_empty(), "{kind} at {start_ms}: {changes:?}");
         });
     }

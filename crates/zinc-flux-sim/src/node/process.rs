@@ -46,6 +46,7 @@ pub(crate) struct Process {
 
 fn build_core_config(environment: &Environment, context: &mut NodeContext) -> CoreConfig {
     let deployment = environment.get_deployment();
+    let has_small_jobs = environment.options.has_small_jobs;
     let tunings = &environment.options.tunings;
     let (index, is_host) = (context.index, context.is_remote_host(environment));
     let seed_count = if deployment.get_member_count() == 1 {
@@ -76,10 +77,9 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         // Every third node treats a few groups as many.
         max_slice_group_count: if index % 3 == 1 { 4 } else { 512 },
         max_whole_snapshot_bytes: environment.options.max_whole_snapshot_bytes,
-        min_snapshot_job_bytes: if index % 2 == 1 {
-            environment.options.min_snapshot_job_bytes
-        } else {
-            usize::MAX
+        min_snapshot_job_bytes: match has_small_jobs {
+            true => [usize::MAX, 0][index as usize % 2],
+            false => 512 << 10,
         },
         min_state_job_value_count: match environment.options.uses_state_jobs
             && !index.is_multiple_of(3)
@@ -94,7 +94,10 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             ..RetentionLimits::HISTORY
         },
         max_resident_segment_bytes: if index.is_multiple_of(2) { 0 } else { 16 << 10 },
-        min_apply_job_bytes: [1, 1 << 10, 128 << 10][(index % 3) as usize],
+        min_apply_job_bytes: match has_small_jobs {
+            true => [1, 1 << 10, 128 << 10][(index % 3) as usize],
+            false => 128 << 10,
+        },
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
 }

@@ -26,8 +26,6 @@ use crate::{Action, Coverage, FaultPath, Flood, SimulationOptions, tasks};
 
 /// How far a key may be dated ahead of its leader's clock.
 const MAX_CLOCK_LAG_MS: f64 = 60_000.0;
-/// The runtime's `min_snapshot_job_bytes`.
-const RUNTIME_SNAPSHOT_JOB_BYTES: usize = 512 << 10;
 const MAX_LISTED_ERROR_COUNT: usize = 3;
 /// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
 const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
@@ -48,10 +46,8 @@ pub fn simulate_workload(
             options.storage.snapshot_size_multiple,
         ) = (4 << 20, 2);
     }
-    if plan.workload.deployment.storage_node_count.is_some() {
-        // A takeover waits for these jobs, whose simulated duration ignores their size.
-        options.min_snapshot_job_bytes = RUNTIME_SNAPSHOT_JOB_BYTES;
-    }
+    // A takeover and the commit of a remote host's record wait for jobs.
+    options.has_small_jobs = plan.workload.deployment.storage_node_count.is_none();
     let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
     let cluster = start_cluster(plan, options, 0, false);
     for node in cluster.get_nodes() {

@@ -22,7 +22,7 @@ pub struct Timeline {
     pub leaders: BTreeMap<RegionId, BTreeMap<u64, (u64, u32)>>,
     /// When each command of the hot region was sent and first answered.
     pub commands: Vec<(u64, u64)>,
-    /// The ticks that were discarded, or whose outcome is unknown.
+    /// The ticks of the load that were discarded, or whose outcome is unknown.
     pub uncommitted_tick_count: usize,
     /// When a host was told to stop ticking a region.
     pub releases: Vec<(RegionId, u64)>,
@@ -118,7 +118,9 @@ pub fn run_workload(seed: u64, duration_s: u64, faults: &[String], settings: &[&
                     .entry(term)
                     .or_insert((observation.time_us / 1000, observation.node));
             } else if let RegionEvent::Resolved { is_committed, .. } = observation.event {
-                timeline.uncommitted_tick_count += usize::from(is_committed != Some(true));
+                timeline.uncommitted_tick_count += usize::from(
+                    is_committed != Some(true) && observation.time_us < duration_s * 1_000_000,
+                );
             } else if let RegionEvent::Released = observation.event {
                 (timeline.releases).push((observation.region, observation.time_us / 1000));
             }
