@@ -7,6 +7,7 @@ become directories, and its DNS name and ports become `localhost` and free ports
 import re
 import socket
 import subprocess
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -66,7 +67,7 @@ class Namespace:
         spec = workload["spec"]["template"]["spec"]
         name = workload["metadata"]["name"]
         volumes = self._create_volumes(name, workload)
-        _, variables = self._build_process(name, 0, spec["containers"][0], volumes)
+        _, variables = self._build_process(name, 0, spec, spec["containers"][0], volumes)
         return subprocess.check_output([self.binary, *arguments], env=variables, text=True)
 
     def close(self) -> None:
@@ -80,11 +81,18 @@ class Namespace:
         volumes = self._create_volumes(name, workload)
         with (self.directory / f"{name}.log").open("ab") as log:
             for container in spec.get("initContainers", []):
-                command, variables = self._build_process(name, index, container, volumes)
+                command, variables = self._build_process(name, index, spec, container, volumes)
                 for variable, port in PORT_VARIABLES.items():
                     variables[variable] = str(self.get_port(name, port))
                 subprocess.run(command, env=variables, stdout=log, stderr=log, check=True)
-            command, variables = self._build_process(name, index, spec["containers"][0], volumes)
+            command, variables = self._build_process(
+                name, index, spec, spec["containers"][0], volumes
+            )
+            for path in (Path(word) for word in command if word.endswith("node.toml")):
+                data_directory = Path(tomllib.loads(path.read_text())["data_dir"])
+                assert data_directory.is_relative_to(volumes["data"]), (
+                    f"data_dir {data_directory} is on no claim"
+                )
             self.processes[name] = subprocess.Popen(command, env=variables, stdout=log, stderr=log)
 
     def _create_volumes(self, pod: str, workload: Manifest) -> dict[str, Path]:
@@ -103,7 +111,7 @@ class Namespace:
         return volumes
 
     def _build_process(
-        self, pod: str, index: int, container: Manifest, volumes: dict[str, Path]
+        self, pod: str, index: int, spec: Manifest, container: Manifest, volumes: dict[str, Path]
     ) -> tuple[list[str], dict[str, str]]:
         fields = {
             "metadata.name": pod,
@@ -111,12 +119,15 @@ class Namespace:
             "spec.nodeName": f"machine-of-{pod}",
         }
         variables: dict[str, str] = {}
+        # An init container also names paths of the main container.
+        mounts = container["volumeMounts"] + spec["containers"][0]["volumeMounts"]
 
         def resolve_value(text: str) -> str:
             text = re.sub(r"\$\((\w+)\)", lambda match: variables[match[1]], text)
-            for mount in container["volumeMounts"]:
+            for mount in mounts:
                 if text.startswith(mount["mountPath"]):
                     return f"{volumes[mount['name']]}{text.removeprefix(mount['mountPath'])}"
+            assert not text.startswith("/"), f"path {text} is on no volume"
             return self.localize_addresses(text)
 
         for variable in container.get("env", []):
