@@ -101,6 +101,8 @@ fn reads_show_the_live_values_without_a_record() {
             .cursor
             .log_index
     };
+    // The first reader of the change stream makes the region log that it retains its feed.
+    get_log_index(&mut cluster);
     let expected = overdraw_border(&mut cluster);
     cluster.run_for(Duration::from_secs(1));
     let first_index = get_log_index(&mut cluster);
