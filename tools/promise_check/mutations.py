@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable
 
-from .checker import CHECK_NAMES, check_history
+from .checker import check_history, list_check_names
 from .history import History, JsonObject, index_export
 
 
@@ -206,6 +206,26 @@ def inherit_cells_twice(history: History) -> None:
     index_export(find_event(history, "export"))[heir]["cells"][gold] *= 2
 
 
+def find_archived_entries(history: History) -> list[JsonObject]:
+    """Returns the longest history of an account."""
+    events = history.select_events("account_history")
+    entries: list[JsonObject] = max((event["entries"] for event in events), key=len)
+    return entries
+
+
+def lose_archived_entry(history: History) -> None:
+    find_archived_entries(history).pop()
+
+
+def repeat_archived_entry(history: History) -> None:
+    entries = find_archived_entries(history)
+    entries.append(entries[-1])
+
+
+def reverse_archived_entries(history: History) -> None:
+    find_archived_entries(history).reverse()
+
+
 def truncate_history(history: History) -> None:
     history.events.remove(find_event(history, "finished"))
 
@@ -239,6 +259,9 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "feed": [rewrite_feed],
     "change_stream": [skip_streamed_command],
     "status_codes": [execute_evicted_key],
+    "archive_sums": [lose_archived_entry, repeat_archived_entry],
+    "archive_entries": [lose_archived_entry, repeat_archived_entry],
+    "archive_order": [reverse_archived_entries],
     "liveness": [truncate_history],
 }
 
@@ -249,7 +272,7 @@ def check_mutations(history: History) -> bool:
         print("The unaltered history already fails.")
         return False
     original_events, missed_count = json.dumps(history.events), 0
-    for check_name in CHECK_NAMES:
+    for check_name in list_check_names(history):
         for mutate in MUTATIONS[check_name]:
             history.events = json.loads(original_events)
             mutate(history)

@@ -11,7 +11,7 @@ mod manifest;
 mod writer;
 
 pub use lineage::LineageError;
-pub use location::Location;
+pub use location::{Location, is_store_unavailable};
 pub use manifest::{CutRecord, Gap, Manifest, Parent, Run, WorldRecord, WriterRecord};
 pub use writer::{Superseded, Writer, retry_until_done};
 

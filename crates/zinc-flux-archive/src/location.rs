@@ -161,3 +161,11 @@ pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
         Some(object_store::Error::NotFound { .. })
     )
 }
+
+/// Returns whether `error` is a failure of the store other than a missing object or a refused credential.
+pub fn is_store_unavailable(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(object_store::Error::Generic { .. })
+    )
+}

@@ -19,6 +19,7 @@ pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(Failure::CheckFailed(_)) => 1,
         None if error.downcast_ref().is_some_and(is_transient) => 3,
+        None if zinc_flux_archive::is_store_unavailable(error) => 3,
         None => 2,
         Some(Failure::Incomplete(_)) => 3,
     })

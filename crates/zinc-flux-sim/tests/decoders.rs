@@ -89,3 +89,8 @@ fn reconciled_logs_give_valid_states() {
 fn accepted_host_records_keep_the_world_balanced() {
     check_target(fuzz::fuzz_host_record);
 }
+
+#[test]
+fn accepted_manifests_and_cut_indexes_are_usable() {
+    check_target(fuzz::fuzz_archive);
+}

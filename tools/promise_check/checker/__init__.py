@@ -2,6 +2,7 @@
 
 from ..history import History
 from .accounts import TradeChecker, check_identities
+from .archive import ARCHIVE_CHECK_NAMES, check_archive
 from .carries import CarryChecker
 from .commands import collect_commands, normalize_refusals, order_commands
 from .cuts import check_audits, check_conservation, check_links
@@ -28,6 +29,12 @@ PROBE_STATUSES = {
     "absent region": 404,
     "evicted key": 410,
 }
+
+
+def list_check_names(history: History) -> tuple[str, ...]:
+    """Returns the checks for which the run must have produced input."""
+    has_archive = any(setup.get("has_archive") for setup in history.select_events("setup"))
+    return CHECK_NAMES + (ARCHIVE_CHECK_NAMES if has_archive else ())
 
 
 def check_history(history: History, checks_conservation: bool = True) -> Report:
@@ -57,7 +64,9 @@ def check_history(history: History, checks_conservation: bool = True) -> Report:
         trade_checker = TradeChecker(setup, all_commands, report)
         trade_checker.check_settled_accounts(history)
         trade_checker.check_atomicity(history)
-    for name in CHECK_NAMES:
+        if history.select_events("archive"):
+            check_archive(history, commands_by_key, report)
+    for name in list_check_names(history):
         report.check_condition("coverage", report.comparison_counts[name], name, "has no input")
     return report
 

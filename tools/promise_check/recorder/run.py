@@ -10,10 +10,12 @@ from pathlib import Path
 
 from ..history import JsonObject
 from .accounts import CreatingClient, TradingClient
+from .archive import Archivers
 from .clients import CarryingClient, ContendingClient, PipeliningClient, TouringClient, Workload
 from .faults import FaultInjector
 from .large_state import IdleAccounts
 from .local_cluster import LocalCluster
+from .machines import MachineCluster
 from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
 from .overload import FloodingClient
 from .probes import send_probes
@@ -40,7 +42,35 @@ class RunOptions:
 def record_run(session: Session, cluster: LocalCluster | None, options: RunOptions) -> None:
     """Applies load, with faults if there is a `cluster`, and then reads the final state."""
     workload = create_workload(session)
-    session.history.append_event("setup", seed=options.seed, **workload.describe_names())
+    # An earlier release may have no archive, and another cluster may have its own.
+    has_archive = cluster is not None and session.binary == options.binary
+    names = workload.describe_names()
+    session.history.append_event("setup", seed=options.seed, has_archive=has_archive, **names)
+    if has_archive:
+        archivers = Archivers(session, options.output_directory, random.Random(options.seed))
+        try:
+            archivers.wait_for_cuts(1)
+            regions = record_load(session, cluster, options, workload, archivers.run_step)
+            # The first of them may have begun before the last command.
+            archivers.wait_for_cuts(2)
+        finally:
+            archivers.stop_processes()
+        accounts = [account for line in regions for account in line["accounts"]]
+        archivers.read_histories(names["shared_accounts"], accounts + workload.trading_accounts)
+        archivers.restore_cuts(has_correct_clocks=not isinstance(cluster, MachineCluster))
+    else:
+        record_load(session, cluster, options, workload)
+    session.history.append_event("finished")
+
+
+def record_load(
+    session: Session,
+    cluster: LocalCluster | None,
+    options: RunOptions,
+    workload: Workload,
+    *other_steps: Callable[[], None],
+) -> list[JsonObject]:
+    """Runs the clients, `other_steps` and the faults. Returns the lines of the last export."""
     feed_reader, auditor = FeedReader(session, workload), Auditor(session, options.output_directory)
     idle_accounts = IdleAccounts(session, workload, random.Random(options.seed))
     backup_taker = BackupTaker(session, options.output_directory)
@@ -51,6 +81,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
         for _ in range(INITIAL_TOUR_COUNT):
             touring_client.run_step()
     threads = [session.start_thread(observer.run_step) for observer in observers]
+    threads += map(session.start_thread, other_steps)
 
     def start_clients(
         count: int, create_step: Callable[[random.Random], Callable[[], None]]
@@ -89,7 +120,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
         cluster.stop_nodes()
         cluster.start_nodes()
     try:
-        wait_for_delivery(auditor, workload)
+        export = wait_for_delivery(auditor, workload)
     finally:
         TradingClient(session, workload, rng).read_settled_accounts()
         for region in workload.neighbors:
@@ -99,7 +130,7 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
     send_probes(session, workload)
     FloodingClient(session, workload, rng).flood_with_writes()
     backup_taker.restore_backups()
-    session.history.append_event("finished")
+    return export
 
 
 def create_workload(session: Session) -> Workload:
@@ -121,8 +152,9 @@ def create_workload(session: Session) -> Workload:
     return workload
 
 
-def wait_for_delivery(auditor: Auditor, workload: Workload) -> None:
-    """Records cuts until one has applied what the first has sent, and each trade is settled."""
+def wait_for_delivery(auditor: Auditor, workload: Workload) -> list[JsonObject]:
+    """Records cuts, and returns the first that has applied all earlier sends and every trade."""
+    export: list[JsonObject] = []
     sent_sequences: dict[tuple[int, int], int] = {}
 
     def is_delivered(regions: list[JsonObject]) -> bool:
@@ -148,7 +180,8 @@ def wait_for_delivery(auditor: Auditor, workload: Workload) -> None:
         return cell_total + sum_amounts(balances + sinks) >= sum_amounts(sources)
 
     def is_settled() -> bool:
-        regions, quantities = auditor.export_cut(), (workload.gold, workload.ore)
-        return is_delivered(regions) and all(is_out_of_escrow(regions, name) for name in quantities)
+        export[:], quantities = auditor.export_cut(), (workload.gold, workload.ore)
+        return is_delivered(export) and all(is_out_of_escrow(export, name) for name in quantities)
 
     wait_until(is_settled, "escrow to be delivered and trades to be settled", 1)
+    return export

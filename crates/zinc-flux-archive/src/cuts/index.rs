@@ -11,13 +11,18 @@ use zinc_flux_blob::{BlobId, BlobReference};
 
 use crate::{CutRecord, Location};
 
+/// The contents of one cut.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CutIndex {
+pub struct CutIndex {
     /// The chunks of the header of a backup.
     pub header: Vec<BlobReference>,
+    /// The tokens at the cut.
     pub tokens: Vec<InheritedToken>,
+    /// The regions, by ascending ID.
     pub regions: Vec<RegionIndex>,
+    /// The regions that were removed before the cut.
     pub removed_regions: Vec<u32>,
+    /// Where the chunks are.
     pub packs: Vec<Pack>,
 }
 
@@ -34,21 +39,28 @@ pub struct RegionIndex {
 
 /// An object of compressed chunks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pack {
+pub struct Pack {
+    /// Its path.
     pub path: String,
+    /// Its size, with the chunks that only other cuts use.
     pub size_bytes: u64,
     /// The chunks that the cut uses, by ascending offset.
     pub extents: Vec<Extent>,
 }
 
+/// The position of a chunk in a pack.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Extent {
+pub struct Extent {
+    /// The hash and the size of the uncompressed chunk.
     pub chunk: BlobReference,
+    /// Its first byte in the pack.
     pub offset: u64,
+    /// Its compressed size.
     pub stored_bytes: u32,
 }
 
 impl Extent {
+    /// Returns the bytes of the pack that hold the chunk.
     pub fn get_range(&self) -> std::ops::Range<u64> {
         self.offset..self.offset + u64::from(self.stored_bytes)
     }
@@ -73,6 +85,7 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> u64 {
 }
 
 impl CutIndex {
+    /// Reads the index of `cut`, and checks it against its checksum.
     pub async fn load(location: &Location, cut: &CutRecord) -> Result<Self> {
         let bytes = location.read_object(&cut.path).await?;
         ensure!(
@@ -83,6 +96,7 @@ impl CutIndex {
         Self::decode(&bytes).with_context(|| format!("{} is invalid", cut.path))
     }
 
+    /// Decodes and validates the `postcard` encoding of an index.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let index: Self = postcard::from_bytes(bytes)?;
         for Pack {

@@ -12,8 +12,7 @@ mod retention;
 mod upload;
 
 pub use download::{CutLayout, StoredCut};
-pub(crate) use index::CutIndex;
-pub use index::RegionIndex;
+pub use index::{CutIndex, Extent, Pack, RegionIndex};
 pub use pin::run_pinned;
 pub use retention::{Retention, delete_expired_cuts};
 pub use upload::{Chunk, CutDescription, CutUpload};

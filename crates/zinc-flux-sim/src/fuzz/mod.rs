@@ -3,6 +3,7 @@
 //! Invariant checked: no input makes a decoder panic. An input is a list of edits to a valid
 //! sample, so that a fuzzer reaches the inner fields without a stored corpus.
 
+mod archive;
 mod packets;
 mod salvage;
 mod samples;
@@ -15,6 +16,7 @@ use zinc_flux_blob::{Blob, Snapshot};
 use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState};
 use zinc_flux_storage::{decode_batch_payload, decode_pack};
 
+pub use archive::fuzz_archive;
 pub use packets::{fuzz_message, fuzz_packet};
 pub use salvage::fuzz_salvage;
 use samples::{BLOB_SAMPLES, LEDGER_SAMPLES, LOG_SAMPLE};
