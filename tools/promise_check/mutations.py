@@ -207,8 +207,9 @@ def inherit_cells_twice(history: History) -> None:
 
 
 def find_archived_entries(history: History) -> list[JsonObject]:
-    """Returns the longest history of an account."""
-    events = history.select_events("account_history")
+    """Returns the longest history of a shared account."""
+    accounts = find_event(history, "setup")["shared_accounts"]
+    events = [find_event(history, "account_history", account=account) for account in accounts]
     entries: list[JsonObject] = max((event["entries"] for event in events), key=len)
     return entries
 

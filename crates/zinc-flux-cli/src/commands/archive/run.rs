@@ -158,12 +158,16 @@ async fn claim_archive(
     // A world that was restored for a drill must not take the archive from the original.
     if let Some(parent_id) = parent_id.filter(|_| !has_own_parent && silence < timeout) {
         tracing::info!("waiting until the archiver of world {parent_id} has stopped");
-        let wait = wait_for_silence(location, 1);
-        if tokio::time::timeout(timeout * SUCCESSION_TIMEOUT_FACTOR, wait)
-            .await
-            .is_err()
-        {
-            bail!(ParentRunning(parent_id));
+        // Another archiver of this world may end the succession meanwhile.
+        let wait_for_succession = async {
+            while !matches!(load_manifest(location, &world).await, Ok((_, None))) {
+                sleep(WORLD_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = wait_for_silence(location, 1) => {}
+            () = wait_for_succession => {}
+            () = sleep(timeout * SUCCESSION_TIMEOUT_FACTOR) => bail!(ParentRunning(parent_id)),
         }
         manifest = load_manifest(location, &world)
             .await
