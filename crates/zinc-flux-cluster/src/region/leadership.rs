@@ -217,7 +217,7 @@ impl Leadership {
         if let Some(writer) = &mut self.writer {
             writer.handle_notice(context.now.monotonic, notice);
         } else if let Some(leases) = &mut self.leases {
-            leases.send_notice(context, &self.server, notice);
+            leases.send_notice(context, notice);
         }
     }
 

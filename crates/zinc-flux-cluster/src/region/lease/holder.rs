@@ -4,7 +4,6 @@
 //! leader's log, its sequence is the next, and the validator accepts it. No clock affects this.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zinc_flux_ledger::{
@@ -14,16 +13,16 @@ use zinc_flux_replication::LogId;
 
 use super::event_history::EventHistory;
 use super::forwarded_writes::ForwardedWrites;
+use super::holder_channel::HolderChannel;
+use super::lease_end::EndCause;
 use super::validation::Validation;
 use crate::context::Context;
 use crate::host_sessions::SessionId;
 use crate::message::get_group_id;
 use crate::message::host::{
-    Append, CommitReport, HolderMessage, LeaderMessage, LeaderSettings, StorageMessage, WriteId,
-    WriteOutcome, WriterNotice, WriterStatus,
+    Append, HolderMessage, LeaderMessage, WriteId, WriteOutcome, WriterNotice, WriterStatus,
 };
 use crate::region::apply_jobs::ReplicaState;
-use crate::region::failure::TickFailure;
 use crate::region::local_context::LocalContext;
 use crate::region::server::RegionServer;
 use crate::region::write_queue::WriteQueue;
@@ -36,42 +35,14 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Link input that is not urgent waits until the host's next tick is this near.
 const INPUT_LEAD: Duration = Duration::from_millis(100);
-/// The host gets the group's time range again once its extrapolation is wrong by this much.
-const MAX_TIME_ERROR_MS: u64 = 50;
 /// A host that exceeds these limits on uncommitted records ignores its own, which are much lower.
 const MAX_UNCOMMITTED_RECORD_COUNT: usize = 256;
 const MAX_UNCOMMITTED_BYTES: usize = 512 << 20;
-
-/// Why a lease ends.
-#[derive(Debug)]
-pub(super) enum EndCause {
-    /// The host has sent its last record.
-    Released {
-        was_recalled: bool,
-    },
-    /// The host has crashed, or has stopped answering.
-    Lost,
-    Hung,
-    /// The host has sent something that a correct one never sends.
-    Refused(String),
-    /// This leader lacks what it needs to continue the lease. The host is not at fault.
-    Unresumable,
-}
 
 /// What the holder's messages mean for the region's failure history and its lease.
 pub(super) enum HolderOutcome {
     TickPanicked,
     Ended(EndCause),
-}
-
-impl EndCause {
-    pub fn get_tick_failure(&self) -> Option<TickFailure> {
-        match self {
-            Self::Hung => Some(TickFailure::Hang),
-            Self::Refused(_) => Some(TickFailure::Panic),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,7 +64,7 @@ pub(super) struct Holder {
     /// The number of the last tick in the log.
     pub tick: u64,
     phase: Phase,
-    session: Option<SessionId>,
+    channel: HolderChannel,
     /// Whether the host has been active in this leader's term.
     pub is_confirmed: bool,
     /// The messages that have arrived since the last `advance`, or wait behind a validation job.
@@ -107,10 +78,6 @@ pub(super) struct Holder {
     next_tick_time: Duration,
     /// When the oldest urgent input was sent that no record has followed yet.
     urgent_input_time: Option<Duration>,
-    /// The sequence, the pointer version and the event sequence of the latest `Committed`.
-    reported: (u64, u64, u64),
-    /// The latest time range that the host was sent, and when.
-    time_range: (RangeInclusive<u64>, Duration),
     pub status: WriterStatus,
 }
 
@@ -124,7 +91,7 @@ impl Holder {
             sequence: lease.sequence,
             tick: state.get_tick(),
             phase: Phase::Detached(now + FAILOVER_TIMEOUT),
-            session: None,
+            channel: HolderChannel::new(state, lease.epoch),
             is_confirmed: false,
             inbox: VecDeque::new(),
             validation: Validation::new(&context.config, state),
@@ -134,8 +101,6 @@ impl Holder {
             recall_deadline: None,
             next_tick_time: now,
             urgent_input_time: None,
-            reported: (0, state.get_pointer_version(), 0),
-            time_range: (0..=0, now),
             status: WriterStatus::default(),
         }
     }
@@ -147,31 +112,11 @@ impl Holder {
         server: &mut RegionServer,
         session: SessionId,
     ) {
-        (self.session, self.phase) = (Some(session), Phase::Active);
+        (self.channel.session, self.phase) = (Some(session), Phase::Active);
         self.is_confirmed = true;
-        let settings = self.build_settings(context, server);
-        self.send_message(context, server, LeaderMessage::Grant(settings));
-    }
-
-    fn build_settings(&mut self, context: &Context, server: &mut RegionServer) -> LeaderSettings {
-        self.time_range = (server.compute_time_range_ms(context), context.now.monotonic);
-        LeaderSettings {
-            term: server.term,
-            format_version: context.get_format_version(),
-            time_range_ms: self.time_range.0.clone(),
-            commit_allowance: context.get_commit_allowance(),
-        }
-    }
-
-    fn send_message(&self, context: &mut Context, server: &RegionServer, message: LeaderMessage) {
-        if let Some(session) = self.session {
-            let message = StorageMessage::Lease {
-                region: server.region,
-                epoch: self.epoch,
-                message,
-            };
-            context.host_sessions.send_message(session, &message);
-        }
+        let settings = self.channel.build_settings(context, server);
+        self.channel
+            .send_message(context, LeaderMessage::Grant(settings));
     }
 
     pub fn is_active(&self) -> bool {
@@ -188,7 +133,8 @@ impl Holder {
 
     /// Queues `message` for the next [`poll_outcome`](Self::poll_outcome). Returns false if it is stale.
     pub fn push_message(&mut self, session: SessionId, epoch: u64, message: HolderMessage) -> bool {
-        let is_current = (Some(session), epoch) == (self.session, self.epoch) && !self.has_ended();
+        let is_current =
+            (Some(session), epoch) == (self.channel.session, self.epoch) && !self.has_ended();
         self.inbox.extend(is_current.then_some(message));
         is_current
     }
@@ -246,16 +192,18 @@ impl Holder {
             context.now.monotonic,
             context.host_sessions.find_session(self.host),
         );
-        if matches!(self.phase, Phase::Active | Phase::Resuming(_)) && session != self.session {
+        if matches!(self.phase, Phase::Active | Phase::Resuming(_))
+            && session != self.channel.session
+        {
             self.interrupt_session(context, server, Phase::Detached(now + RECONNECT_TIMEOUT));
         }
         if matches!(self.phase, Phase::Detached(_)) && session.is_some() {
-            (self.session, self.phase) = (session, Phase::Resuming(now + ANSWER_TIMEOUT));
+            (self.channel.session, self.phase) = (session, Phase::Resuming(now + ANSWER_TIMEOUT));
             let message = LeaderMessage::Resume {
-                settings: self.build_settings(context, server),
+                settings: self.channel.build_settings(context, server),
                 next_sequence: self.sequence + 1,
             };
-            self.send_message(context, server, message);
+            self.channel.send_message(context, message);
         }
         (self.get_deadline().filter(|&deadline| deadline <= now))
             .map(|_| HolderOutcome::Ended(EndCause::Lost))
@@ -286,10 +234,12 @@ impl Holder {
                 },
             ) if term == server.term => {
                 if !events.is_complete_after(event_sequence) {
-                    return end_lease(EndCause::Unresumable);
+                    return end_lease(EndCause::Unresumable(
+                        "events that the host lacks are not retained".into(),
+                    ));
                 }
                 (self.phase, self.is_confirmed) = (Phase::Active, true);
-                self.reported = (0, u64::MAX, event_sequence);
+                self.channel.restart_reports(event_sequence);
                 server.restart_writer_input(state);
                 context.metrics.resumed_lease_count += 1;
             }
@@ -297,7 +247,9 @@ impl Holder {
             (Phase::Resuming(_), HolderMessage::Release) => {
                 let offer = context.host_sessions.find_offer(self.host, server.region);
                 if offer.and_then(|offer| offer.held_epoch) != Some(self.epoch) {
-                    return end_lease(EndCause::Unresumable);
+                    return end_lease(EndCause::Unresumable(
+                        "the host lacks the lease or its records".into(),
+                    ));
                 }
             }
             (Phase::Active, HolderMessage::Respond(outcomes)) => {
@@ -353,7 +305,7 @@ impl Holder {
         Some(result.map_err(|error| match error {
             // The value may be from the previous leader, or from the later view of another node.
             ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
-                EndCause::Unresumable
+                EndCause::Unresumable(error.to_string())
             }
             error => EndCause::Refused(error.to_string()),
         }))
@@ -381,7 +333,7 @@ impl Holder {
         };
         match server.append_record(context, record) {
             Some(_) => (self.sequence, self.urgent_input_time) = (append.sequence, None),
-            None => return Err(EndCause::Unresumable),
+            None => return Err(EndCause::Unresumable("the leadership has ended".into())),
         }
         Ok(())
     }
@@ -422,22 +374,17 @@ impl Holder {
     }
 
     /// Asks the host for its last record.
-    pub fn recall_lease(&mut self, context: &mut Context, server: &RegionServer) {
+    pub fn recall_lease(&mut self, context: &mut Context) {
         if self.is_active() && !self.is_recalled() {
             let tick_duration = self.status.tick_cost.min(context.config.open_tick_timeout);
             let timeout = ANSWER_TIMEOUT + 2 * tick_duration + context.get_commit_allowance();
             self.recall_deadline = Some(context.now.monotonic + timeout);
-            self.send_message(context, server, LeaderMessage::Recall);
+            self.channel.send_message(context, LeaderMessage::Recall);
         }
     }
 
     /// Passes `notice` on. A lost receipt is repeated when a writer next becomes active.
-    pub fn send_notice(
-        &mut self,
-        context: &mut Context,
-        server: &RegionServer,
-        mut notice: WriterNotice,
-    ) {
+    pub fn send_notice(&mut self, context: &mut Context, mut notice: WriterNotice) {
         if !self.is_active() {
             return;
         }
@@ -450,41 +397,23 @@ impl Holder {
                 self.values.add_marker(receipt.marker);
             }
         }
-        self.send_message(context, server, LeaderMessage::Notice(notice));
+        self.channel
+            .send_message(context, LeaderMessage::Notice(notice));
     }
 
     /// Tells the host what has committed. `uncommitted_count` is the number of its records that have not.
     pub fn report_commits(
         &mut self,
         context: &mut Context,
-        server: &RegionServer,
-        (state, events): (&RegionState, &EventHistory),
+        committed: (&RegionState, &EventHistory),
         uncommitted_count: usize,
     ) {
         // Until the host has said which events it has, a report could skip some.
         if matches!(self.phase, Phase::Resuming(_)) || !self.is_confirmed {
             return;
         }
-        let report = CommitReport {
-            sequence: self.sequence - uncommitted_count as u64,
-            format_version: context.get_format_version(),
-            tick: server.exchange.get_committed_tick(state),
-            audit_epoch: state.get_epoch(),
-            pointer_version: state.get_pointer_version(),
-            event_sequence: events.get_sequence().max(self.reported.2),
-            events: events.list_events_after(self.reported.2),
-        };
-        let reported = (
-            report.sequence,
-            report.pointer_version,
-            report.event_sequence,
-        );
-        if (reported.0, reported.1) != (self.reported.0, self.reported.1)
-            || !report.events.is_empty()
-        {
-            self.reported = reported;
-            self.send_message(context, server, LeaderMessage::Committed(report));
-        }
+        let sequence = self.sequence - uncommitted_count as u64;
+        self.channel.report_commits(context, committed, sequence);
     }
 
     /// Sends the link input and the writes that are due, and watches for silence. Returns when to repeat it.
@@ -498,7 +427,7 @@ impl Holder {
         let now = context.now.monotonic;
         let (mut input_time, mut write_time) = (None, None);
         if self.is_active() && !self.is_recalled() {
-            self.correct_time_range(context, server);
+            self.channel.correct_time_range(context, server);
             input_time = self.forward_link_input(context, server);
             write_time = self.forward_writes(context, server, state, queue);
         }
@@ -511,28 +440,13 @@ impl Holder {
                 .map(|deadline| deadline.saturating_sub(ANSWER_TIMEOUT).min(now)),
         ];
         let is_attached = matches!(self.phase, Phase::Active | Phase::Resuming(_));
-        let silence_time = (self.session.filter(|_| is_attached))
+        let silence_time = (self.channel.session.filter(|_| is_attached))
             .zip(due_times.into_iter().flatten().min())
             .map(|(session, time)| context.host_sessions.expect_message(now, session, time));
         [input_time, write_time, silence_time, self.get_deadline()]
             .into_iter()
             .flatten()
             .min()
-    }
-
-    fn correct_time_range(&mut self, context: &mut Context, server: &mut RegionServer) {
-        let (now, range_ms) = (context.now.monotonic, server.compute_time_range_ms(context));
-        let (sent_range_ms, send_time) = &self.time_range;
-        let age_ms = (now - *send_time).as_millis() as u64;
-        let is_wrong = |sent_ms: &u64, time_ms: &u64| {
-            sent_ms.saturating_add(age_ms).abs_diff(*time_ms) > MAX_TIME_ERROR_MS
-        };
-        if is_wrong(sent_range_ms.start(), range_ms.start())
-            || is_wrong(sent_range_ms.end(), range_ms.end())
-        {
-            self.time_range = (range_ms.clone(), now);
-            self.send_message(context, server, LeaderMessage::TimeRange(range_ms));
-        }
     }
 
     fn forward_link_input(
@@ -548,7 +462,8 @@ impl Holder {
         }
         let input = exchange.drain_input(&mut self.values)?;
         self.urgent_input_time = self.urgent_input_time.or(is_urgent.then_some(now));
-        self.send_message(context, server, LeaderMessage::Input(input));
+        self.channel
+            .send_message(context, LeaderMessage::Input(input));
         None
     }
 
@@ -572,9 +487,8 @@ impl Holder {
                 queue.pop(&mut LocalContext::new(context, server, state), true)?;
             let id = (self.writes).add_write(now, reply_to, &mut request, &mut self.values);
             let is_resent = context.inbound_requests.is_resent(reply_to);
-            self.send_message(
+            self.channel.send_message(
                 context,
-                server,
                 LeaderMessage::Write {
                     id,
                     request,

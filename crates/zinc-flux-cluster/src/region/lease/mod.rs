@@ -8,9 +8,12 @@ mod event_history;
 mod follower;
 mod forwarded_writes;
 mod holder;
+mod holder_channel;
+mod lease_end;
+mod replica_parts;
+mod successor;
 mod validation;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,14 +21,14 @@ use bytes::Bytes;
 use zinc_flux_ledger::{HostId, PackedAccounts, RegionPhase, RegionState, StepAction};
 
 pub(super) use self::event_history::EventHistory;
-use self::follower::Follower;
-use self::holder::{EndCause, Holder, HolderOutcome};
+use self::holder::{Holder, HolderOutcome};
+use self::lease_end::{EndCause, record_lease_end};
+pub(super) use self::replica_parts::ReplicaParts;
+use self::successor::SuccessorSelector;
 pub(super) use self::validation::ValidationJob;
-use super::apply_jobs::ReplicaState;
-use super::failure::{FailureHistory, TickFailure};
+use super::failure::TickFailure;
 use super::local_context::LocalContext;
 use super::server::RegionServer;
-use super::snapshot_jobs::SnapshotJobs;
 use super::write_queue::WriteQueue;
 use super::writer::RegionWriter;
 use super::writer_context::{OutgoingRecord, Urgency};
@@ -40,26 +43,8 @@ use crate::request::ReplyTo;
 
 /// After a lease has ended, writes wait this long for a successor before the local writer takes them.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(50);
-/// The first offer for a region without a host waits this long for that of its primary.
-const PRIMARY_TIMEOUT: Duration = Duration::from_millis(200);
-/// A host that has failed with a region gets no new grant of it for this long.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The local writer stays this long after a topology step, because the next one may follow.
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
-/// The standby of a region with a snapshot of this size follows its log.
-const MIN_FOLLOWED_BYTES: usize = 1 << 20;
-const SIZE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The parts of a replica that a [`LeaseManager`] uses.
-pub(super) struct ReplicaParts<'a> {
-    pub state: &'a ReplicaState,
-    /// The committed records that `state` may lack.
-    pub backlog: &'a [(u64, Bytes)],
-    pub events: &'a EventHistory,
-    pub failures: &'a mut FailureHistory,
-    pub snapshot_jobs: &'a mut SnapshotJobs,
-    pub validation_jobs: &'a mut VecDeque<ValidationJob>,
-}
 
 /// The part of a storage leader that leases its region to remote hosts.
 pub(super) struct LeaseManager {
@@ -75,14 +60,7 @@ pub(super) struct LeaseManager {
     has_failed_proposal: bool,
     /// Until when an ended lease waits for a successor.
     successor_deadline: Duration,
-    follower: Option<Follower>,
-    /// Whether the region is large enough for a standby to follow it, and when that is measured again.
-    is_large: bool,
-    size_check_time: Duration,
-    /// From when a host other than the primary is chosen; `None` while no host offers the region.
-    standby_time: Option<Duration>,
-    /// The host that has failed last, and when it may be chosen again.
-    failed_host: Option<(HostId, Duration)>,
+    selector: SuccessorSelector,
     /// No lease is granted before this time.
     grant_time: Duration,
     /// The origins of the unanswered writes that need the local writer.
@@ -118,11 +96,7 @@ impl LeaseManager {
             is_changing: false,
             has_failed_proposal: false,
             successor_deadline: Duration::ZERO,
-            follower: None,
-            is_large: false,
-            size_check_time: Duration::ZERO,
-            standby_time: Some(Duration::ZERO),
-            failed_host: None,
+            selector: SuccessorSelector::default(),
             grant_time: Duration::ZERO,
             step_origins: Vec::new(),
             pause_deadline: None,
@@ -181,14 +155,9 @@ impl LeaseManager {
             .collect()
     }
 
-    pub fn send_notice(
-        &mut self,
-        context: &mut Context,
-        server: &RegionServer,
-        notice: WriterNotice,
-    ) {
+    pub fn send_notice(&mut self, context: &mut Context, notice: WriterNotice) {
         if let Some(holder) = &mut self.holder {
-            holder.send_notice(context, server, notice);
+            holder.send_notice(context, notice);
         }
     }
 
@@ -204,14 +173,14 @@ impl LeaseManager {
         follow_id: u64,
         byte_count: Option<u64>,
     ) {
-        if let Some(follower) = &mut self.follower {
+        if let Some(follower) = &mut self.selector.follower {
             follower.handle_progress(now, follow_id, byte_count);
         }
     }
 
     /// Takes each committed record, in order.
     pub fn handle_commit(&mut self, index: u64, record: &Bytes) {
-        if let Some(follower) = &mut self.follower {
+        if let Some(follower) = &mut self.selector.follower {
             follower.push_record(index, record.clone());
         }
     }
@@ -225,7 +194,7 @@ impl LeaseManager {
         let record_count = server.commit_queue.count_records();
         if let Some(holder) = &mut self.holder {
             let uncommitted_count = record_count.saturating_sub(self.is_changing.into());
-            holder.report_commits(context, server, committed, uncommitted_count);
+            holder.report_commits(context, committed, uncommitted_count);
         }
     }
 
@@ -315,7 +284,13 @@ impl LeaseManager {
                 continue;
             };
             holder.end_lease(context, server);
-            let pause_deadline = record_lease_end(context, failures, parts.state, holder, &cause);
+            let pause_deadline = record_lease_end(
+                context,
+                failures,
+                parts.state,
+                (holder.host, holder.tick),
+                &cause,
+            );
             self.pause_deadline = self.pause_deadline.max(pause_deadline);
             // A new term's first writer is local, because it may have to skip the numbers of lost commits.
             self.successor_deadline = match holder.is_confirmed {
@@ -324,9 +299,9 @@ impl LeaseManager {
             };
             if !matches!(
                 cause,
-                EndCause::Released { was_recalled: true } | EndCause::Unresumable
+                EndCause::Released { was_recalled: true } | EndCause::Unresumable(_)
             ) {
-                self.failed_host = Some((holder.host, now + RETRY_DELAY));
+                self.selector.record_failure(now, holder.host);
             }
             return;
         }
@@ -353,32 +328,23 @@ impl LeaseManager {
             let offer = context.host_sessions.find_offer(host, server.region);
             offer.map_or(OfferRank::NotReady, |offer| offer.rank)
         });
-        let candidate = (self.select_candidate(context, server, holder_rank)).filter(|_| may_tick);
-        let is_successor =
-            candidate.is_some_and(|(_, rank)| holder_rank.is_none_or(|held| rank < held));
-        let candidate = candidate.filter(|_| is_successor || self.is_large(now, parts.state));
-        self.advance_follower(
-            context,
-            server,
-            parts,
-            candidate.map(|entry| entry.0),
-            is_successor,
-        );
-        let successor = (self.follower.as_ref())
-            .filter(|follower| {
-                is_successor && follower.is_prepared() && self.local_writes.is_empty()
-            })
-            .map(|follower| follower.host);
+        let held = self.get_holder().zip(holder_rank);
+        let successor = (self
+            .selector
+            .advance(context, server.term, parts, held, may_tick))
+        .filter(|_| self.local_writes.is_empty());
+        self.schedule_advance(self.selector.next_timeout);
         match &mut self.holder {
             Some(holder) if !holder.has_ended() => {
                 let is_unfit = holder_rank == Some(OfferRank::NotReady) || !may_tick;
                 if successor.is_some() || is_unfit || !self.local_writes.is_empty() {
-                    holder.recall_lease(context, server);
+                    holder.recall_lease(context);
                 }
             }
             Some(holder) => {
                 let successor = successor.filter(|_| holder.is_confirmed);
-                let has_candidate = self.follower.is_some() && self.local_writes.is_empty();
+                let has_candidate =
+                    self.selector.follower.is_some() && self.local_writes.is_empty();
                 if successor.is_some()
                     || !has_candidate
                     || self.is_due(now, self.successor_deadline)
@@ -401,89 +367,6 @@ impl LeaseManager {
                     }
                     self.propose_holder(context, server, parts.state, successor);
                 }
-            }
-        }
-    }
-
-    /// Returns the best host besides the holder, whose rank is `holder_rank`.
-    fn select_candidate(
-        &mut self,
-        context: &Context,
-        server: &RegionServer,
-        holder_rank: Option<OfferRank>,
-    ) -> Option<((SessionId, HostId), OfferRank)> {
-        let (now, sessions) = (context.now.monotonic, &context.host_sessions);
-        let failed_host = (self.failed_host)
-            .and_then(|(host, retry_time)| (!self.is_due(now, retry_time)).then_some(host));
-        let (holder, follower) = (self.get_holder(), self.follower.as_ref());
-        let offers = sessions
-            .iter_offers(server.region)
-            .filter_map(|(session, offer)| {
-                let host = sessions.get_session(session)?.descriptor.id;
-                let is_eligible = offer.rank != OfferRank::NotReady
-                    && ![holder, failed_host].contains(&Some(host));
-                is_eligible.then_some(((session, host), offer.rank))
-            });
-        // Without a holder, a host that is already being prepared ends the pause soonest.
-        let best = offers.min_by_key(|&((session, _), rank)| {
-            let is_other = follower.is_none_or(|follower| follower.session != session);
-            (is_other && holder.is_none(), rank, is_other)
-        });
-        if best.is_none() && holder_rank.is_none() {
-            self.standby_time = None;
-            return None;
-        }
-        let standby_time = *self.standby_time.get_or_insert(now + PRIMARY_TIMEOUT);
-        best.filter(|&(_, rank)| {
-            rank == OfferRank::Primary || self.holder.is_some() || self.is_due(now, standby_time)
-        })
-    }
-
-    fn is_large(&mut self, now: Duration, state: &RegionState) -> bool {
-        if !self.is_large && now >= self.size_check_time {
-            self.is_large = state.capture_snapshot().estimate_bytes() >= MIN_FOLLOWED_BYTES;
-            self.size_check_time = now + SIZE_CHECK_INTERVAL;
-        }
-        self.is_large
-    }
-
-    fn advance_follower(
-        &mut self,
-        context: &mut Context,
-        server: &RegionServer,
-        parts: &mut ReplicaParts,
-        candidate: Option<(SessionId, HostId)>,
-        is_successor: bool,
-    ) {
-        let is_suspect = is_successor && parts.failures.is_suspect();
-        if let Some(follower) = self.follower.take_if(|follower| {
-            candidate != Some((follower.session, follower.host))
-                || follower.is_suspect != is_suspect
-        }) {
-            follower.stop_following(context);
-        }
-        let Some(candidate) = candidate else {
-            return;
-        };
-        let follower = self.follower.get_or_insert_with(|| {
-            let committed = (&**parts.state, parts.backlog);
-            Follower::new(
-                context,
-                parts.snapshot_jobs,
-                committed,
-                candidate,
-                server.term,
-                is_suspect,
-            )
-        });
-        match follower.advance(context, is_successor) {
-            Ok(timeout) => self.schedule_advance(timeout),
-            Err(cause) => {
-                tracing::warn!(region = server.region.0, host = %candidate.1, cause, "cannot prepare a host");
-                let retry_time = context.now.monotonic + RETRY_DELAY;
-                self.failed_host = Some((candidate.1, retry_time));
-                self.schedule_advance(Some(retry_time));
-                self.advance_follower(context, server, parts, None, false);
             }
         }
     }
@@ -531,6 +414,7 @@ impl LeaseManager {
             return;
         };
         let mut follower = self
+            .selector
             .follower
             .take()
             .expect("the follower of a proposed lease is kept");
@@ -603,9 +487,7 @@ impl LeaseManager {
             context.account_cache.forget_leader(server.region);
             context.account_jobs.drop_value(holder);
         }
-        if let Some(follower) = self.follower {
-            follower.stop_following(context);
-        }
+        self.selector.stop_following(context);
         let origins = self
             .queue
             .take_origins(context.get_writer_resources())
@@ -622,32 +504,5 @@ impl LeaseManager {
             self.queue.overload_meter.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
-    }
-}
-
-/// Logs and counts the end of the lease of `holder`. Returns the end of the pause that this causes.
-fn record_lease_end(
-    context: &mut Context,
-    failures: &mut FailureHistory,
-    state: &RegionState,
-    holder: &Holder,
-    cause: &EndCause,
-) -> Option<Duration> {
-    let (region, host) = (state.get_id(), holder.host);
-    if let EndCause::Refused(cause) = cause {
-        tracing::error!(region = region.0, %host, cause, "refused a record of a host");
-        context.metrics.refused_record_count += 1;
-    }
-    if !matches!(cause, EndCause::Released { .. }) {
-        tracing::warn!(region = region.0, %host, ?cause, "revoking a lease");
-        context.metrics.revoked_lease_count += 1;
-    }
-    match (cause.get_tick_failure(), cause) {
-        (Some(failure), _) => failures.record_failure(context, region, holder.tick + 1, failure),
-        (None, EndCause::Lost) => failures.record_host_loss(context, region, holder.tick),
-        (None, _) => {
-            failures.retract_attempt(context, state);
-            None
-        }
     }
 }
