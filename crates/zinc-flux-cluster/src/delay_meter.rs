@@ -104,7 +104,7 @@ impl DelayMeter {
         let peak = self.window_peaks.into_iter().max()?;
         // The histogram rounds up, and equal samples must not make a delay exceed their peak.
         let sustained = delays[1].min(peak);
-        (!sustained.is_zero() && !self.is_stale(now)).then_some(Delay { sustained, peak })
+        (!delays[1].is_zero() && !self.is_stale(now)).then_some(Delay { sustained, peak })
     }
 }
 
