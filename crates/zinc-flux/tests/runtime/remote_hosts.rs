@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use zinc_flux::*;
@@ -207,24 +207,26 @@ fn region_that_crashes_every_host_is_paused_alone() {
         (host, receiver)
     };
     let mut hosts = Vec::from_iter((0..3).map(|_| connect_host()));
-    let mut crash_count = 0;
+    let (mut crash_times, mut was_reported) = (Vec::new(), false);
+    let is_paused = |region| (storage.get_status(region)).is_some_and(|status| status.is_paused);
     wait_until(|| {
-        let crashed_hosts = hosts.extract_if(.., |(_, receiver)| receiver.try_recv().is_ok());
-        let count = crashed_hosts.count();
-        hosts.extend((0..count).map(|_| connect_host()));
-        crash_count += count;
-        storage.get_status(0).is_some_and(|status| status.is_paused)
+        for host in &mut hosts {
+            if host.1.try_recv().is_ok() {
+                crash_times.push(Instant::now());
+                *host = connect_host();
+            }
+        }
+        was_reported |= is_paused(0);
+        assert!(!(1..REGION_COUNT as u32).any(is_paused));
+        crash_times.len() >= 5
     });
+    // The third crash and each later one pause the region for at least 2 s.
+    let intervals = [3, 4].map(|index| (crash_times[index] - crash_times[index - 1]).as_secs());
     assert!(
-        (2..=6).contains(&crash_count),
-        "crash_count is {crash_count}"
+        was_reported && intervals[0] >= 2 && intervals[1] >= 2,
+        "intervals are {intervals:?} s"
     );
     kernel.exchange.wait_for_regions(1..REGION_COUNT);
-    assert!(
-        hosts
-            .iter()
-            .all(|(_, receiver)| receiver.try_recv().is_err())
-    );
     mine_in_each_region(&storage.nodes[0]);
     check_conservation(&storage.nodes[0]);
 }
