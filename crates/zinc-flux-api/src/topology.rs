@@ -167,6 +167,8 @@ pub struct ArchivedWorld {
     pub ancestor_ids: Vec<String>,
     /// The checksum of the input from which it was created.
     pub input_checksum: u64,
+    /// Whether an archiver has reported since the archive was last stopped.
+    pub is_archived: bool,
     /// The tokens.
     pub tokens: Vec<InheritedToken>,
     /// The names of the quantities, in order of ID.

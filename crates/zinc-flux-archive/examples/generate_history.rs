@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use zinc_flux_api::ArchivedWorld;
 use zinc_flux_archive::history::{
-    BatchBuilder, commit_batch, compact_runs, publish_batches, publish_discarded_sequences,
+    ALL_TIERS, BatchBuilder, commit_batch, compact_runs, publish_batches,
+    publish_discarded_sequences,
 };
 use zinc_flux_archive::{Location, Manifest, Writer, get_unix_time_ms};
 use zinc_flux_ledger::{
@@ -75,7 +76,7 @@ async fn main() -> Result<()> {
         builder.add_entries((0, 0), &entries, &quantities)?;
         commit_batch(&writer, builder.take_batch()).await?;
         publish_batches(&writer).await?;
-        while compact_runs(&writer).await? {}
+        while compact_runs(&writer, ALL_TIERS).await? {}
     }
     let run_count = writer.get_manifest().runs.len();
     println!("{run_count} runs after {:.1?}", start_time.elapsed());

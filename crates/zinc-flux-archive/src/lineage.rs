@@ -34,6 +34,11 @@ impl Manifest {
         let is_ancestor = |record: &WorldRecord| world.ancestor_ids.contains(&record.id);
         let is_input = |cut: &&CutRecord| cut.checksum == world.input_checksum;
         if current_id == id {
+            // After `archive stop` the world records new opening balances, like a successor.
+            let current_world = self.get_current_world();
+            if !world.is_archived && self.worlds[current_world].last_entry_unix_time_ms > 0 {
+                self.continue_after_gap(id, current_world);
+            }
         } else if self.worlds.iter().any(|earlier| earlier.id == id) {
             bail!(LineageError::Replaced {
                 id,
@@ -43,13 +48,7 @@ impl Manifest {
             self.add_restored_world(id, &cut, &CutIndex::load(location, &cut).await?);
         } else if let Some(ancestor) = self.worlds.iter().rposition(is_ancestor) {
             // A salvage does not say how much of the history it has saved.
-            self.add_gap(ancestor, BTreeMap::new(), get_unix_time_ms());
-            let parent = Parent {
-                world: ancestor,
-                cut_unix_time_ms: None,
-                first_discarded_sequences: BTreeMap::new(),
-            };
-            self.add_world(id, Some(parent), BTreeMap::new());
+            self.continue_after_gap(id, ancestor);
         } else {
             bail!(LineageError::Foreign {
                 id,
@@ -57,6 +56,16 @@ impl Manifest {
             });
         }
         Ok(())
+    }
+
+    fn continue_after_gap(&mut self, id: String, parent_world: usize) {
+        self.add_gap(parent_world, BTreeMap::new(), get_unix_time_ms());
+        let parent = Parent {
+            world: parent_world,
+            cut_unix_time_ms: None,
+            first_discarded_sequences: BTreeMap::new(),
+        };
+        self.add_world(id, Some(parent), BTreeMap::new());
     }
 
     fn add_world(&mut self, id: String, parent: Option<Parent>, sequences: BTreeMap<u32, u64>) {

@@ -67,7 +67,7 @@ pub struct WorldRecord {
 pub struct Parent {
     /// An earlier index of [`Manifest::worlds`].
     pub world: usize,
-    /// The time of the restored cut. It is absent after a salvage.
+    /// The time of the restored cut. It is absent after a salvage, and after the archive was stopped.
     pub cut_unix_time_ms: Option<u64>,
     /// The parent's first entry that the successor lacks, for each region with such entries.
     pub first_discarded_sequences: BTreeMap<u32, u64>,

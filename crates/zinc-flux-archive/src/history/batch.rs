@@ -204,7 +204,7 @@ async fn write_sorted_run(writer: &Writer, block: &Block, positions: &[Position]
         for position in positions {
             row_group.copy_row(block, position.index as usize);
             if is_row_group_full(&row_group) {
-                output.write_block(std::mem::take(&mut row_group)).await?;
+                output.write_block(row_group.take_rows()).await?;
             }
         }
         output.write_block(row_group).await

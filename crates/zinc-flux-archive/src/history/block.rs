@@ -124,6 +124,15 @@ impl Block {
         self.rows.len() * size_of::<Row>() + self.bytes.len()
     }
 
+    /// Returns the contents, and keeps as much capacity for the next ones.
+    pub fn take_rows(&mut self) -> Self {
+        let empty = Self {
+            rows: Vec::with_capacity(self.rows.len()),
+            bytes: Vec::with_capacity(self.bytes.len() + self.bytes.len() / 8),
+        };
+        std::mem::replace(self, empty)
+    }
+
     /// Appends `row` with `values`, which are in the order of [`Binary`].
     pub fn push_row(&mut self, mut row: Row, values: [&[u8]; BINARY_COUNT]) {
         row.offsets[0] = self.bytes.len() as u32;

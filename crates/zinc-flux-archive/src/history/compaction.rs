@@ -3,6 +3,7 @@
 //! Invariant: one commit replaces the inputs by the output, and only then are they deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
@@ -16,10 +17,14 @@ use crate::{Manifest, Run, Writer};
 const MERGED_RUN_COUNT: usize = 12;
 /// All runs below this size are in the lowest tier. Each further tier is `MERGED_RUN_COUNT` times as large.
 const MIN_TIER_ENTRY_COUNT: u64 = 1 << 15;
-/// Runs of this tier, which starts at 57 million entries, are final.
-const MAX_TIER: u32 = 4;
+/// The tiers that are merged. Runs beyond them, of 57 million entries or more, are final.
+pub const ALL_TIERS: Range<u32> = 0..4;
+/// The tiers whose merges take seconds.
+pub const SMALL_TIERS: Range<u32> = 0..3;
+/// The tiers whose merges take minutes, and so run beside the others.
+pub const LARGE_TIERS: Range<u32> = SMALL_TIERS.end..ALL_TIERS.end;
 
-fn choose_runs(manifest: &Manifest) -> Option<Vec<Run>> {
+fn choose_runs(manifest: &Manifest, tier_range: Range<u32>) -> Option<Vec<Run>> {
     let mut tiers = BTreeMap::<u32, Vec<&Run>>::new();
     for run in manifest
         .runs
@@ -32,13 +37,13 @@ fn choose_runs(manifest: &Manifest) -> Option<Vec<Run>> {
             .or_default()
             .push(run);
     }
-    let runs = (tiers.range(..MAX_TIER)).find_map(|(_, runs)| runs.get(..MERGED_RUN_COUNT))?;
+    let runs = (tiers.range(tier_range)).find_map(|(_, runs)| runs.get(..MERGED_RUN_COUNT))?;
     Some(runs.iter().copied().cloned().collect())
 }
 
-/// Merges the smallest runs that are due, and returns whether any were.
-pub async fn compact_runs(writer: &Writer) -> Result<bool> {
-    let Some(inputs) = choose_runs(&writer.get_manifest()) else {
+/// Merges the smallest runs of `tiers` that are due, and returns whether any were. Concurrent calls need disjoint `tiers`.
+pub async fn compact_runs(writer: &Writer, tiers: Range<u32>) -> Result<bool> {
+    let Some(inputs) = choose_runs(&writer.get_manifest(), tiers) else {
         return Ok(false);
     };
     let output = RunWriter::write_run(writer, async |output| {
@@ -124,7 +129,7 @@ async fn merge_runs(writer: &Writer, inputs: &[Run], output: &mut RunWriter) -> 
             None => drop(cursors.swap_remove(index)),
         }
         if is_row_group_full(&row_group) {
-            output.write_block(std::mem::take(&mut row_group)).await?;
+            output.write_block(row_group.take_rows()).await?;
         }
     }
     output.write_block(row_group).await

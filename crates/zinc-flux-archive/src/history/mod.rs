@@ -14,8 +14,8 @@ mod run_writer;
 
 pub use batch::{Batch, BatchBuilder, UnknownQuantity, commit_batch, publish_batches};
 pub use block::Entry;
-pub use compaction::{compact_runs, delete_unused_runs};
+pub use compaction::{ALL_TIERS, LARGE_TIERS, SMALL_TIERS, compact_runs, delete_unused_runs};
 pub use discarded::publish_discarded_sequences;
-pub use query::read_account_history;
+pub use query::{AccountHistory, read_account_history};
 
 const RUN_DIRECTORY: &str = "runs";

@@ -18,12 +18,23 @@ const CONCURRENT_ROW_GROUP_COUNT: usize = 2;
 /// The cause of the entries that [`close_world`] adds.
 const WORLD_ENDED_CAUSE: &str = "world_ended";
 
-/// Returns the entries of `account` from `min_unix_time_ms` on, in order, and the manifest that lists them.
+/// The result of [`read_account_history`].
+#[derive(Debug)]
+pub struct AccountHistory {
+    /// The entries, in order.
+    pub entries: Vec<Entry>,
+    /// The number of later entries, which follow one that the archive does not have yet.
+    pub withheld_count: usize,
+    /// The manifest that lists them.
+    pub manifest: Manifest,
+}
+
+/// Returns the entries of `account` from `min_unix_time_ms` on.
 pub async fn read_account_history(
     location: &Location,
     account: u64,
     min_unix_time_ms: u64,
-) -> Result<(Vec<Entry>, Manifest)> {
+) -> Result<AccountHistory> {
     let mut entries_by_path = BTreeMap::new();
     let mut manifest = Manifest::load_existing(location).await?;
     loop {
@@ -54,6 +65,9 @@ pub async fn read_account_history(
     let mut entries = Vec::from_iter(entries_by_path.into_values().flatten());
     entries
         .sort_unstable_by_key(|entry| (entry.world, entry.version, entry.sequence, entry.region));
+    let withheld_count = entries
+        .drain(count_complete_entries(&entries, &manifest)..)
+        .len();
     let discarded_sequences = manifest.find_discarded_sequences();
     let mut history = Vec::new();
     for world_entries in entries.chunk_by_mut(|first, second| first.world == second.world) {
@@ -62,7 +76,7 @@ pub async fn read_account_history(
             entry.is_discarded = first_sequence.is_some_and(|&first| entry.sequence >= first);
         }
         let closing_entries = match world_entries[0].world < manifest.get_current_world() {
-            true => close_world(world_entries),
+            true => close_world(world_entries, min_unix_time_ms == 0),
             false => Vec::new(),
         };
         history.extend(
@@ -73,7 +87,33 @@ pub async fn read_account_history(
         );
     }
     history.retain(|entry| entry.unix_time_ms >= min_unix_time_ms);
-    Ok((history, manifest))
+    Ok(AccountHistory {
+        entries: history,
+        withheld_count,
+        manifest,
+    })
+}
+
+/// Regions are read independently, so a batch can hold an account's arrival without its departure.
+/// Returns the number of entries before the first such break in the balances since the last cut.
+fn count_complete_entries(entries: &[Entry], manifest: &Manifest) -> usize {
+    let gap_times = manifest.gaps.iter().map(|gap| gap.end_unix_time_ms);
+    let last_gap_time_ms = gap_times.max().unwrap_or(0);
+    let last_cut_time_ms = manifest.cuts.last().map_or(0, |cut| cut.start_unix_time_ms);
+    let is_break = |entry: &Entry, previous: &Entry| {
+        let [balance, previous_balance] =
+            [entry, previous].map(|entry| entry.balance.map_or(0, |balance| i128::from(balance.0)));
+        previous_balance + entry.amount.0 != balance
+            && entry.unix_time_ms > last_cut_time_ms
+            && previous.unix_time_ms > last_gap_time_ms
+    };
+    let mut previous_entries = BTreeMap::new();
+    let index = entries.iter().position(|entry| {
+        entry.world == manifest.get_current_world()
+            && (previous_entries.insert(&entry.quantity, entry))
+                .is_some_and(|previous| is_break(entry, previous))
+    });
+    index.unwrap_or(entries.len())
 }
 
 async fn read_entries(location: &Location, run: &Run, account: u64) -> Result<Vec<Entry>> {
@@ -92,27 +132,34 @@ async fn read_entries(location: &Location, run: &Run, account: u64) -> Result<Ve
     Ok(entries)
 }
 
-/// Returns entries that debit an account's last balances in a world that has a successor. The
-/// successor opens with its own balances, so the amounts add up across worlds too.
-fn close_world(entries: &[Entry]) -> Vec<Entry> {
+/// Returns entries that cancel an account's sums in a world that has a successor. The successor opens
+/// with its own balances, so the amounts add up across worlds too.
+fn close_world(entries: &[Entry], has_first_entry: bool) -> Vec<Entry> {
     let last_entry = entries.last().expect("a chunk is not empty");
-    let balances = entries
-        .iter()
-        .filter_map(|entry| entry.quantity.as_ref().zip(entry.balance));
-    let balances = BTreeMap::from_iter(balances).into_iter();
-    let closing_entries =
-        balances
-            .filter(|(_, balance)| balance.0 != 0)
-            .map(|(quantity, balance)| Entry {
-                account: last_entry.account,
-                unix_time_ms: last_entry.unix_time_ms,
-                cause: WORLD_ENDED_CAUSE.to_owned(),
-                quantity: Some(quantity.clone()),
-                amount: Drift(-i128::from(balance.0)),
-                balance: Some(Amount(0)),
-                world: last_entry.world,
-                region: last_entry.region,
-                ..Entry::default()
-            });
+    let mut sums = BTreeMap::new();
+    for entry in entries {
+        if let Some((quantity, balance)) = entry.quantity.as_ref().zip(entry.balance) {
+            let earlier_sum = if has_first_entry {
+                0
+            } else {
+                i128::from(balance.0) - entry.amount.0
+            };
+            *sums.entry(quantity).or_insert(earlier_sum) += entry.amount.0;
+        }
+    }
+    let closing_entries = sums
+        .into_iter()
+        .filter(|&(_, sum)| sum != 0)
+        .map(|(quantity, sum)| Entry {
+            account: last_entry.account,
+            unix_time_ms: last_entry.unix_time_ms,
+            cause: WORLD_ENDED_CAUSE.to_owned(),
+            quantity: Some(quantity.clone()),
+            amount: Drift(-sum),
+            balance: Some(Amount(0)),
+            world: last_entry.world,
+            region: last_entry.region,
+            ..Entry::default()
+        });
     closing_entries.collect()
 }

@@ -251,6 +251,10 @@ fn decode_row_group(
         }
     }
     block.rows.reserve(rows.len());
+    let values = binary_columns
+        .iter()
+        .flat_map(|column| column.values.as_slice());
+    block.bytes.reserve(values.map(ByteArray::len).sum());
     for index in 0..rows.len() {
         let mut row = Row::default();
         for (field, column) in &mut integer_columns {

@@ -151,7 +151,19 @@ fn encode_row_group(encoder: &mut SerializedFileWriter<Vec<u8>>, block: Block) -
     /// The columns of this many rows are gathered while the rows are in the CPU cache.
     const SLICE_ROW_COUNT: usize = 1024;
     let bytes = Bytes::from(block.bytes);
-    let mut columns = COLUMNS.map(|_| (Vec::new(), Vec::new(), Vec::new()));
+    let mut columns = COLUMNS.map(|(_, field)| {
+        let row_count = block.rows.len();
+        let integer_count = if matches!(field, Field::Integer(_)) {
+            row_count
+        } else {
+            0
+        };
+        (
+            Vec::with_capacity(row_count),
+            Vec::with_capacity(integer_count),
+            Vec::with_capacity(row_count - integer_count),
+        )
+    });
     for rows in block.rows.chunks(SLICE_ROW_COUNT) {
         for ((_, field), (levels, integers, ranges)) in COLUMNS.iter().zip(&mut columns) {
             match *field {

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 use zinc_flux_archive::cuts::{Retention, delete_expired_cuts};
 use zinc_flux_archive::history::{
-    compact_runs, delete_unused_runs, publish_batches, read_account_history,
+    ALL_TIERS, compact_runs, delete_unused_runs, publish_batches, read_account_history,
 };
 use zinc_flux_archive::{Location, Manifest, Superseded, Writer};
 
@@ -58,7 +58,7 @@ async fn run_archiver(location: &Location, acknowledged_sequence: &Cell<u64>) ->
     tokio::try_join!(
         repeat_step(archive_batch),
         repeat_step(archive_next_cut),
-        repeat_step(async || compact_runs(writer).await),
+        repeat_step(async || compact_runs(writer, ALL_TIERS).await),
     )
     .map(drop)
 }
@@ -73,7 +73,7 @@ async fn check_archive(store: &FaultyStore) -> Option<Manifest> {
     let published_sequences = read_published_sequences(&contents).await;
     assert!(published_sequences.is_sorted_by(|first, second| first < second));
     assert!(published_sequences.last() <= Some(&sequence));
-    let (entries, _) = read_account_history(&location, 0, 0).await.unwrap();
+    let entries = read_account_history(&location, 0, 0).await.unwrap().entries;
     let expected_sequences = (1..=sequence).filter(|sequence| sequence % ACCOUNT_COUNT == 0);
     assert!(
         entries

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use object_store::ObjectStoreExt;
 use serde_json::json;
-use zinc_flux_archive::history::{BatchBuilder, compact_runs, read_account_history};
+use zinc_flux_archive::history::{ALL_TIERS, BatchBuilder, compact_runs, read_account_history};
 use zinc_flux_archive::{LineageError, Location, Writer};
 use zinc_flux_ledger::{
     AccountId, CommandKey, Counterparty, HistoryCause, HistoryEntry, OfferId, QuantityId,
@@ -51,8 +51,11 @@ async fn extreme_values_survive_a_compaction() {
     for sequence in 3..20 {
         archive_range(&writer, sequence..=sequence).await;
     }
-    assert!(compact_runs(&writer).await.unwrap());
-    let (entries, _) = read_account_history(&location, u64::MAX, 0).await.unwrap();
+    assert!(compact_runs(&writer, ALL_TIERS).await.unwrap());
+    let entries = read_account_history(&location, u64::MAX, 0)
+        .await
+        .unwrap()
+        .entries;
     let max = u64::MAX.to_string();
     let expected = json!([{
         "account": max, "time": "1970-01-01T00:00:00.000Z", "cause": "move", "quantity": null,
@@ -73,7 +76,7 @@ async fn extreme_values_survive_a_compaction() {
         read_account_history(&location, u64::MAX, 1)
             .await
             .unwrap()
-            .0,
+            .entries,
         entries[1..]
     );
 }
@@ -90,11 +93,14 @@ async fn account_that_spans_row_groups_and_runs_is_read_in_order() {
         archive_entries(&writer, &Vec::from_iter(entries))
             .await
             .unwrap();
-        while compact_runs(&writer).await.unwrap() {}
+        while compact_runs(&writer, ALL_TIERS).await.unwrap() {}
     }
     assert_eq!(list_paths(&store, "runs").await.len(), 7);
     for account in 0..ACCOUNT_COUNT {
-        let (entries, _) = read_account_history(&location, account, 0).await.unwrap();
+        let entries = read_account_history(&location, account, 0)
+            .await
+            .unwrap()
+            .entries;
         assert!(
             entries
                 .iter()
@@ -153,9 +159,26 @@ async fn dropped_entries_are_a_gap_and_repeated_ones_are_skipped() {
     );
 }
 
+#[tokio::test]
+async fn entries_after_one_that_is_not_archived_yet_are_withheld_until_the_next_cut() {
+    let (location, _) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    let entries = [(1, 1), (2, 3), (3, 4)].map(|(sequence, balance)| HistoryEntry {
+        account: AccountId(0),
+        balance,
+        ..generate_entry(sequence)
+    });
+    archive_entries(&writer, &entries).await.unwrap();
+    let history = read_account_history(&location, 0, 0).await.unwrap();
+    assert_eq!((history.entries.len(), history.withheld_count), (1, 2));
+    archive_cut(&writer, 1000, 3, NO_EXPIRY).await.unwrap();
+    let history = read_account_history(&location, 0, 0).await.unwrap();
+    assert_eq!((history.entries.len(), history.withheld_count), (3, 0));
+}
+
 /// Returns the world, the amount and `is_discarded` of each entry of account 0.
 async fn summarize_history(location: &Location) -> Vec<(usize, i128, bool)> {
-    let (entries, _) = read_account_history(location, 0, 0).await.unwrap();
+    let entries = read_account_history(location, 0, 0).await.unwrap().entries;
     entries
         .iter()
         .map(|entry| (entry.world, entry.amount.0, entry.is_discarded))

@@ -36,6 +36,7 @@ pub async fn claim_archive(
     let world = ArchivedWorld {
         id: id.to_owned(),
         input_checksum,
+        is_archived: true,
         ..ArchivedWorld::default()
     };
     let mut manifest = Manifest::load(location).await?.unwrap_or_default();
@@ -86,6 +87,7 @@ pub async fn archive_cut(
     let (chunks, new_chunks) = upload.compress_new_chunks(&generate_snapshot(version))?;
     upload.add_chunks(new_chunks).await?;
     let cut = CutDescription {
+        start_unix_time_ms: version * 60_000,
         unix_time_ms: version * 60_000,
         regions: vec![RegionIndex {
             id: 0,

@@ -109,7 +109,10 @@ impl Archive {
             .filter(|entry| entry["quantity"] == "gold");
         let add_entry = |entry: Value| {
             sum += entry["amount"].as_str().unwrap().parse::<i128>().unwrap();
-            assert_eq!(sum, parse_amount(&entry["balance"]) as i128, "{entry}");
+            // A lost world's last batch may lack one region's side of a carry.
+            if entry["is_discarded"] == false {
+                assert_eq!(sum, parse_amount(&entry["balance"]) as i128, "{entry}");
+            }
             (sum, entry)
         };
         entries.map(add_entry).collect()
@@ -291,4 +294,23 @@ fn other_worlds_cannot_take_the_archive() {
     cluster
         .workspace
         .assert_failure(&arguments, 2, "has replaced");
+}
+
+#[test]
+fn recording_resumes_with_new_balances_after_a_stop() {
+    let (cluster, archive) = (Cluster::start("world.toml --nodes 3"), Archive::new());
+    for expected_balance in [5, 10] {
+        credit_account(&cluster, 5, "wage");
+        let archiver = archive.start_archiver(&cluster, "");
+        wait_until("the balance is archived", || {
+            !archive.list_contents().is_null()
+                && archive
+                    .read_balances(ACCOUNT)
+                    .last()
+                    .is_some_and(|(sum, _)| *sum == expected_balance)
+        });
+        drop(archiver);
+        cluster.workspace.run_command("archive stop");
+    }
+    assert_eq!(list_elements(&archive.list_contents()["gaps"]).len(), 1);
 }

@@ -156,8 +156,8 @@ pub enum ControlRequest {
     FinalizeUpgrade,
     /// Stores an archiver's report, or with `None` forgets the archive. Returns `Done`.
     SetArchive(Option<super::ArchiveRecord>),
-    /// Returns `InputChecksum`.
-    GetInputChecksum,
+    /// Returns `Origin`.
+    GetOrigin,
 }
 
 /// Anything that the control plane serves.
@@ -192,7 +192,7 @@ impl ControlRequest {
             self,
             Self::GetCreationProgress
                 | Self::GetWorldDefinition
-                | Self::GetInputChecksum
+                | Self::GetOrigin
                 | Self::ChangeTopology { .. }
                 | Self::AwaitTopologyChange(_)
                 | Self::GetTopology
@@ -299,8 +299,13 @@ pub enum ControlResponse {
     Revision(LogId),
     /// The versions of the members.
     Upgrade(UpgradeStatus),
-    /// The `input_checksum` of the plan from which the world was created.
-    InputChecksum(u64),
+    /// What an archiver needs to place the world in an archive.
+    Origin {
+        /// The checksum of the plan from which the world was created.
+        input_checksum: u64,
+        /// Whether an archiver has reported since the archive was last stopped.
+        is_archived: bool,
+    },
 }
 
 /// The state of a world's creation.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use serde_json::json;
-use zinc_flux_archive::history::{Entry, read_account_history};
+use zinc_flux_archive::history::{AccountHistory, Entry, read_account_history};
 use zinc_flux_archive::{Gap, Location, Manifest, format_time};
 
 use crate::arguments::HistoryArguments;
@@ -39,6 +39,9 @@ pub async fn print_archive(location: &Location, is_json: bool) -> Result<()> {
                     parent.world,
                     format_time(time_ms)
                 ),
+                None if manifest.worlds[parent.world].id == world.id => {
+                    ", recorded again after `archive stop`".to_owned()
+                }
                 None => format!(", salvaged from world {}", parent.world),
             });
         print_line(format!(
@@ -105,8 +108,16 @@ fn describe_gap(gap: &Gap) -> String {
 
 pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     let min_time_ms = arguments.since.unwrap_or(0);
-    let (entries, manifest) =
-        read_account_history(&arguments.location, arguments.account, min_time_ms).await?;
+    let AccountHistory {
+        entries,
+        withheld_count,
+        manifest,
+    } = read_account_history(&arguments.location, arguments.account, min_time_ms).await?;
+    if withheld_count > 0 {
+        eprintln!(
+            "warning: the {withheld_count} latest entries are omitted, because an earlier one in another region is not archived yet"
+        );
+    }
     for gap in manifest
         .gaps
         .iter()

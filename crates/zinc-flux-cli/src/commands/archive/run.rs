@@ -2,13 +2,16 @@
 //!
 //! Invariant: timeouts decide only who archives. The manifest's conditional writes keep the archive correct.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use zinc_flux_api::ArchivedWorld;
-use zinc_flux_archive::history::{compact_runs, delete_unused_runs, publish_discarded_sequences};
+use zinc_flux_archive::history::{
+    LARGE_TIERS, SMALL_TIERS, compact_runs, delete_unused_runs, publish_discarded_sequences,
+};
 use zinc_flux_archive::{
     LineageError, Location, Manifest, Superseded, Writer, get_unix_time_ms, retry_until_done,
 };
@@ -255,10 +258,21 @@ async fn maintain_history(writer: &Writer) -> Result<()> {
     })
     .await;
     tolerate_failure("delete unused runs", delete_unused_runs(writer).await)?;
+    tokio::try_join!(
+        compact_tiers(writer, SMALL_TIERS),
+        compact_tiers(writer, LARGE_TIERS)
+    )
+    .map(drop)
+}
+
+async fn compact_tiers(writer: &Writer, tiers: Range<u32>) -> Result<()> {
     let mut commits = writer.watch_manifest();
     loop {
         commits.mark_unchanged();
-        match tolerate_failure("compact the history", compact_runs(writer).await)? {
+        match tolerate_failure(
+            "compact the history",
+            compact_runs(writer, tiers.clone()).await,
+        )? {
             Some(true) => {}
             Some(false) => commits.changed().await?,
             None => sleep(COMPACTION_RETRY_DELAY).await,

@@ -26,6 +26,7 @@ impl ReadKind {
         match request {
             Public(
                 ControlRequest::GetWorldDefinition
+                | ControlRequest::GetOrigin
                 | ControlRequest::GetTopology
                 | ControlRequest::ListAudits { .. },
             )

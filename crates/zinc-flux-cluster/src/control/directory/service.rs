@@ -441,12 +441,15 @@ impl DirectoryLeader {
             Public(ControlRequest::GetWorldDefinition) => {
                 ControlResponse::WorldDefinition(Arc::new(state.build_definition()?))
             }
-            Public(ControlRequest::GetInputChecksum) => {
+            Public(ControlRequest::GetOrigin) => {
                 let plan = state
                     .plan
                     .as_ref()
                     .ok_or_else(|| ControlError::Unavailable("no world exists".into()))?;
-                ControlResponse::InputChecksum(plan.input_checksum)
+                ControlResponse::Origin {
+                    input_checksum: plan.input_checksum,
+                    is_archived: state.archive.is_some(),
+                }
             }
             Public(ControlRequest::ListAudits { max_count }) => {
                 let first_index = state.audits.len().saturating_sub(*max_count as usize);

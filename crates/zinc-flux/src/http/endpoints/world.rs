@@ -78,10 +78,13 @@ pub async fn get_archived_world(
     let (view, config) = (&session.view, session.server.node.get_config());
     let world = (view.world.as_ref().filter(|world| world.is_running))
         .ok_or_else(|| ApiError::from_unavailable("the world's creation is not complete"))?;
-    let response = session
-        .call_control(ControlRequest::GetInputChecksum)
-        .await?;
-    expect_response!(ControlResponse::InputChecksum(input_checksum) = response);
+    let response = session.call_control(ControlRequest::GetOrigin).await?;
+    expect_response!(
+        ControlResponse::Origin {
+            input_checksum,
+            is_archived
+        } = response
+    );
     let tokens = view.tokens.iter().map(|token| InheritedToken {
         name: token.name.clone(),
         secret_hash: token.secret_hash,
@@ -95,6 +98,7 @@ pub async fn get_archived_world(
             .map(ToString::to_string)
             .collect(),
         input_checksum,
+        is_archived,
         tokens: tokens.collect(),
         quantities: world
             .quantities
