@@ -44,7 +44,7 @@ pub(in crate::control) fn diagnose_group(
     replicas: &[ReachableReplica],
     is_silent: impl Fn(NodeId) -> bool,
 ) -> Diagnosis {
-    let Some((_, newest)) = find_newest_replica(replicas) else {
+    let Some((newest_node, newest)) = find_newest_replica(replicas) else {
         return Diagnosis::MayLackCommits("no reachable node holds a replica");
     };
     let quorums = &newest.quorums;
@@ -68,7 +68,21 @@ pub(in crate::control) fn diagnose_group(
         return Diagnosis::MayLackCommits("the only replica predates the group's growth");
     }
     if lost_nodes.is_empty() {
-        return Diagnosis::Rejoining;
+        // A rejoin reads only voters. If just a learner knows that a voter's removal has committed, it waits
+        // for that voter until a release, which excludes nobody, makes it read the learner.
+        let names_removed_voter = (voters.iter()).any(|(_, replica)| {
+            replica
+                .quorums
+                .iter_nodes()
+                .any(|node| !survivors.contains(&node))
+        });
+        return match names_removed_voter && !survivors.contains(&newest_node) {
+            true => Diagnosis::Releasable {
+                survivors,
+                lost_nodes,
+            },
+            false => Diagnosis::Rejoining,
+        };
     }
     let is_quorum = quorums.can_commit_without(&lost_nodes);
     if quorums.can_commit_on(&lost_nodes)
