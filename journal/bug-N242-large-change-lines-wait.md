@@ -7,7 +7,6 @@ disconnected, and resumes with its cursor. 0.2.0 promised a line per second.
 
 **Cause.** The fix of [N8](bug-N8-change-readers-stall-node.md) paces large lines, because building them all at once deposed other regions' leaders.
 
-**Open.** A reader's first line must be a snapshot, so no empty line can precede it. Readers would have to share snapshots, or these would have
-to be built outside the node's lock. We have not attempted either.
+**Fix.** Readers share snapshots, which are built outside the node's lock from a [mirror](subscriptions.md).
 
-**Test.** `change_readers::each_reader_of_a_large_region_gets_a_line_per_second` is expected to fail.
+**Test.** `change_readers::each_reader_of_a_large_region_gets_a_line_per_second`.

@@ -20,7 +20,9 @@ gets no stall allowance for it. That step takes about 15 ms of CPU. At a load of
 the tracker's copy was tried and dropped: it delays every failover of that node, and at a load of 190, 2 of 6 runs still had a
 failover, against 4 of 6.
 
-**Test.** `change_readers::` in the cluster crate. `.ci/known-bugs` runs the expected-failure script of the remainder.
+**Test.** `change_readers::` in the cluster crate.
 
 **Cost.** A region serves four snapshots of the largest size per second. While its readers ask for more, their large lines can be
 over 1 s apart.
+
+**Later.** [Mirrors](subscriptions.md) replaced this pacing, and removed the remainder and the cost.

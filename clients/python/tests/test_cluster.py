@@ -234,7 +234,7 @@ def test_responses_match_the_openapi_document(client: zf.Client, cluster_path: P
     checks = "status_code_conformance,content_type_conformance,response_schema_conformance"
     options = {
         "--header": f"Authorization: Bearer {cluster['token']}",
-        "--exclude-path-regex": "/(changes|stream)$",  # These responses never end.
+        "--exclude-path-regex": "/(changes|stream|subscriptions)$",  # These never end.
         "--checks": checks,
         "--phases": "examples,fuzzing",
         "--max-examples": "4",

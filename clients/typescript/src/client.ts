@@ -2,6 +2,7 @@
 
 import { readFile } from "node:fs/promises";
 import { checkUint32, checkUint64 } from "./bytes.js";
+import type { LiveRegion } from "./cell-updates.js";
 import { encodeCommand } from "./commands.js";
 import { COMMAND_STREAM, READ_STREAM } from "./connection.js";
 import {
@@ -31,6 +32,7 @@ import type { Command, Operation, Uint64 } from "./operations.js";
 import { encodeAccountRead, encodeStateRead } from "./reads.js";
 import { type ClientOptions, validateOptions } from "./settings.js";
 import { Submitter } from "./submitter.js";
+import { iterateUpdates, type SubscriptionRequest } from "./subscription.js";
 import { type ApiRequest, Transport } from "./transport.js";
 
 const AUDIT_TIMEOUT_MS = 20_000;
@@ -218,6 +220,17 @@ export class Client {
     };
     const request = { path: "cells", query, signal: options?.signal };
     return this.#fetchFromRegion(region, request, parseCellRange);
+  }
+
+  /**
+   * Yields the latest live values of every region, in the order of the request, whenever one has
+   * changed. It reconnects by itself. End it by leaving the loop, or with the `signal`.
+   */
+  subscribeCells(
+    request: SubscriptionRequest,
+    options?: CallOptions,
+  ): AsyncGenerator<LiveRegion[], void> {
+    return iterateUpdates(this.#transport, request, options?.signal);
   }
 
   /** Reads a page of the retained commands that follow `afterSequence`. */

@@ -51,14 +51,14 @@ async function checkOperations(client: zf.Client): Promise<void> {
     { type: "get", account, key: "__proto__" },
     { type: "carry", account, toRegion: 1 },
   ];
-  const key = zf.generateCommandKey();
-  const result = await client.executeCommand(0, operations, { key });
+  const [key, memo] = [zf.generateCommandKey(), "order n° 7"];
+  const result = await client.executeCommand(0, operations, { key, memo });
   assert.deepEqual(result.outputs.at(-1)?.value, value);
-  assert.deepEqual(await client.executeCommand(0, operations, { key }), result);
+  assert.deepEqual(await client.executeCommand(0, operations, { key, memo }), result);
   const feed = await collectAll(client.iterateFeed(0));
   assert.deepEqual(
-    feed.map((entry) => [entry.key, entry.operations]),
-    [[key, operations]],
+    feed.map((entry) => [entry.key, entry.memo, entry.operations]),
+    [[key, memo, operations]],
   );
   const { cells } = await client.readCells(0, { quantities: ["ore"], cellCount: 2 });
   assert.deepEqual(cells.ore, BigUint64Array.of(1000n, 995n));

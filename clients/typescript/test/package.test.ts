@@ -14,18 +14,27 @@ test("the manual's examples run with the packed tarball", async (context) => {
   writeFileSync(join(sandbox.directory, "package.json"), '{"type": "module"}');
   await runProgram("npm", ["install", "--offline", `./${tarball.stdout.trim()}`], options);
 
-  writeFileSync(
-    join(sandbox.directory, "main.ts"),
-    readManualExamples("typescript.md", "ts").join(""),
-  );
+  const pages = ["typescript", "subscriptions"];
+  for (const page of pages) {
+    writeFileSync(
+      join(sandbox.directory, `${page}.ts`),
+      readManualExamples(`${page}.md`, "ts").join(""),
+    );
+  }
   const modules = join(PACKAGE_DIRECTORY, "node_modules");
   const flags = "--strict --target es2023 --module nodenext --types node --typeRoots".split(" ");
+  const files = pages.map((page) => `${page}.ts`);
   await runProgram(
     join(modules, ".bin/tsc"),
-    [...flags, join(modules, "@types"), "main.ts"],
+    [...flags, join(modules, "@types"), ...files],
     options,
   );
-  // The program ends by itself, without `close`.
-  const { stdout } = await runProgram(process.execPath, ["main.js"], options);
-  assert.equal(stdout, readManualExamples("typescript.md", "text").join(""));
+  // The programs end by themselves, without `close`.
+  const runExample = async (file: string) =>
+    (await runProgram(process.execPath, [file], options)).stdout;
+  assert.equal(
+    await runExample("typescript.js"),
+    readManualExamples("typescript.md", "text").join(""),
+  );
+  assert.equal(await runExample("subscriptions.js"), "2 4\n3 4\n");
 });

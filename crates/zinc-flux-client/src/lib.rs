@@ -69,3 +69,7 @@ impl Client {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/clients.md")]
 mod manual {}
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/subscriptions.md")]
+mod subscription_manual {}

@@ -1,5 +1,6 @@
 """A typed client for the Zinc Flux HTTP API."""
 
+from ._cell_updates import LiveRegion
 from ._keys import generate_command_key
 from .client import Client
 from .command import Command
@@ -51,6 +52,7 @@ from .operations import (
     Source,
     Transfer,
 )
+from .subscription import Subscription
 from .topology import ChangeProgress, NewAccount, NewBorder, NewRegion, Topology
 from .upgrade import MemberVersion, NodeVersion, RestartCheck, RestartPlan, UpgradeStatus
 
@@ -79,6 +81,7 @@ __all__ = [
     "FeedPage",
     "Get",
     "Host",
+    "LiveRegion",
     "MadeOffer",
     "MemberVersion",
     "Memo",
@@ -104,6 +107,7 @@ __all__ = [
     "Sink",
     "Source",
     "StateEntry",
+    "Subscription",
     "Topology",
     "Transfer",
     "UnavailableError",

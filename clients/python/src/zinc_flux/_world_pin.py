@@ -31,7 +31,9 @@ class WorldPin(httpx.Auth):
             self.world_id = world_id
 
 
-def check_stream_world(http_client: httpx.AsyncClient, response: httpx.Response) -> None:
+def check_stream_world(
+    http_client: httpx.AsyncClient | httpx.Client, response: httpx.Response
+) -> None:
     """Raises if the client has left the world in which `response` opened a stream."""
     world_id = response.headers.get(WORLD_HEADER) or response.request.headers.get(WORLD_HEADER)
     if isinstance(pin := http_client.auth, WorldPin) and pin.world_id != world_id:

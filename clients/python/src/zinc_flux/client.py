@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import asdict
 from pathlib import Path
@@ -39,6 +39,7 @@ from .models import (
     StateEntry,
 )
 from .operations import Operation, append_memo
+from .subscription import Subscription
 from .topology import ChangeProgress, NewBorder, NewRegion, Topology, encode_region
 from .upgrade import RestartCheck, RestartPlan, UpgradeStatus
 
@@ -255,6 +256,15 @@ class Client:
             {"quantities": names, "first_cell": first_cell, "cell_count": cell_count},
         )
         return self._transport.fetch_model(CellRange, request)
+
+    def subscribe_cells(
+        self, regions: Mapping[int, Iterable[range]], quantities: Sequence[str], *, rate_hz: float
+    ) -> Subscription:
+        """Follows the live values of cell ranges, given by region ID, at up to `rate_hz`."""
+        http_client = self._transport.http_client
+        return Subscription(
+            self._settings, regions, quantities, rate_hz, lambda: http_client.is_closed
+        )
 
     def read_state(self, region: int, key: str, *, account: int | None = None) -> StateEntry:
         """Reads an entry of `account`, or of the region's own state, linearizably.

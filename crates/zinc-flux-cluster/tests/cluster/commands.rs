@@ -148,6 +148,21 @@ fn only_overlapping_commands_share_the_records_of_fast_ticks() {
 }
 
 #[test]
+fn commands_to_a_slow_region_never_make_the_node_batch() {
+    let mut cluster = TestCluster::with_world(3, 1, 1.0);
+    let (leader, end_time) = (
+        cluster.wait_for_leader(REGION_0),
+        cluster.time + Duration::from_secs(2),
+    );
+    while cluster.time < end_time {
+        let commands = (1..5).map(|bits| cluster.build_command(bits, mine_ore(1)));
+        let request = RegionRequest::ExecuteCommands(commands.collect());
+        cluster.execute_region_request(REGION_0, request).unwrap();
+        assert!(!cluster.get_core(leader).is_batching_commands());
+    }
+}
+
+#[test]
 fn no_command_of_a_busy_node_waits_for_more_than_half_a_frame() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     let mut latencies_ms = Vec::new();

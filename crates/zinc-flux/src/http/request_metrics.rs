@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -13,6 +14,7 @@ use super::problem::ApiError;
 pub struct HttpMetrics {
     pub refused_connections: Counter,
     pub stream_reads: Counter,
+    pub subscriptions: Gauge,
     responses: Family<[(&'static str, u16); 1], Counter>,
     durations: Histogram,
 }
@@ -22,6 +24,7 @@ impl Default for HttpMetrics {
         Self {
             refused_connections: Counter::default(),
             stream_reads: Counter::default(),
+            subscriptions: Gauge::default(),
             responses: Family::default(),
             durations: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
         }
@@ -59,6 +62,11 @@ impl HttpMetrics {
             "http_stream_reads",
             "Reads that read streams have admitted",
             self.stream_reads.clone(),
+        );
+        registry.register(
+            "http_subscriptions",
+            "Open subscriptions to cells",
+            self.subscriptions.clone(),
         );
         registry.register(
             "http_refused_connections",

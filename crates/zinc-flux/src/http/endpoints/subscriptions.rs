@@ -31,6 +31,11 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// The first sample of a period waits for those of the other regions, for this long at most.
 const MAX_GATHERING_DELAY: Duration = Duration::from_millis(10);
+/// A node spreads a period's updates over this time per subscriber, and at most half of the period.
+/// All at once they would occupy every core, and delay ticks.
+const UPDATE_SPACING: Duration = Duration::from_micros(25);
+/// A shorter sleep would take this long too.
+const MIN_UPDATE_DELAY: Duration = Duration::from_millis(1);
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Streams the live values of cell ranges, in the binary encoding of `docs/subscriptions.md`.
@@ -59,9 +64,11 @@ pub async fn subscribe_cells(
         quantities,
         period,
         token_check_time: Instant::now(),
+        phase: fastrand::f64(),
         previous_length: 0,
         _permit: permit,
     };
+    subscriber.session.server.metrics.subscriptions.inc();
     let first_update = subscriber.read_first_update().await?;
     let later_updates = stream::try_unfold(subscriber, |mut subscriber| async move {
         let update = subscriber.read_update().await;
@@ -205,8 +212,16 @@ struct Subscriber {
     period: Duration,
     regions: Vec<RegionReader>,
     token_check_time: Instant,
+    /// Its position among the updates of a period, from 0 to 1.
+    phase: f64,
     previous_length: usize,
     _permit: OwnedSemaphorePermit,
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.session.server.metrics.subscriptions.dec();
+    }
 }
 
 impl Subscriber {
@@ -241,6 +256,13 @@ impl Subscriber {
         let heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             (self.receive_samples(heartbeat_time, MAX_GATHERING_DELAY.min(self.period / 2))).await;
+            let subscriber_count = self.session.server.metrics.subscriptions.get() as u32;
+            let delay = (UPDATE_SPACING * subscriber_count)
+                .min(self.period / 2)
+                .mul_f64(self.phase);
+            if delay >= MIN_UPDATE_DELAY {
+                sleep(delay).await;
+            }
             self.check_access()?;
             let update = match self.build_update(self.period + MAX_LATENESS) {
                 Ok(update) => update,

@@ -12,6 +12,7 @@ mod read_stream;
 mod reads;
 mod retries;
 mod stream;
+mod subscriptions;
 
 use std::time::{Duration, Instant};
 
