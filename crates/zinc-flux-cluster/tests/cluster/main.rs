@@ -1,6 +1,7 @@
 //! Scenarios on whole nodes, in virtual time with simulated disks.
 
 mod access;
+mod account_history;
 mod accounts;
 mod administration;
 mod apply_jobs;
@@ -10,6 +11,7 @@ mod change_readers;
 mod commands;
 mod creation;
 mod failover;
+mod feed_retention;
 mod fleet;
 mod format_3;
 mod handover;

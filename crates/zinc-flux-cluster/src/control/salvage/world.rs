@@ -129,7 +129,7 @@ pub(super) fn build_world(
         additions: directory.additions.clone(),
         logs,
     };
-    let cut = reconcile_logs(input)?;
+    let mut cut = reconcile_logs(input)?;
     if definition.regions.is_empty() {
         derive_initial_regions(&mut definition, &cut);
     }
@@ -138,6 +138,10 @@ pub(super) fn build_world(
     definition.host_parameters = world.host_parameters.clone();
 
     // The cut may have undone the removal of a region, which the directory no longer lists.
+    // Like any backup, the output has the position of the history, and not its entries.
+    cut.states
+        .values_mut()
+        .for_each(RegionState::detach_history);
     directory.regions.extend(cut.states.keys());
     report.risks = list_risks(chosen_logs, &directory);
     // An outdated directory still lists the regions that an heir has received since.

@@ -45,13 +45,21 @@ pub async fn read_history(Extension(session): Extension<Session>, body: Body) ->
     }
     let task = tokio::task::spawn_blocking(|| {
         let (batch, failures) = scan.read_batch();
-        (batch.encode(), failures)
+        (
+            batch.encode(),
+            batch.chunks.is_empty() && batch.next_region.is_some(),
+            failures,
+        )
     });
-    let (body, failures) = task.await.map_err(ApiError::from_internal)?;
+    let (body, awaits_writes, failures) = task.await.map_err(ApiError::from_internal)?;
     for (region, error) in failures {
         node.apply_input(FlushMode::Immediate, |state, now| {
             (state.core.as_node_mut()).map(|core| core.report_damaged_history(now, region, &error))
         });
+    }
+    // Otherwise the archiver would poll without a pause while a region cannot commit.
+    if awaits_writes {
+        tokio::time::sleep(WRITE_PAUSE).await;
     }
     Ok(body.into())
 }
