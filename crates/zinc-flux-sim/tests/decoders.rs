@@ -94,3 +94,8 @@ fn accepted_host_records_keep_the_world_balanced() {
 fn accepted_manifests_and_cut_indexes_are_usable() {
     check_target(fuzz::fuzz_archive);
 }
+
+#[test]
+fn accepted_records_leave_a_decodable_history() {
+    check_target(fuzz::fuzz_history);
+}
