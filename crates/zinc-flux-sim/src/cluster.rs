@@ -16,7 +16,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{RegionEvent, RegionObservation};
 
-use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext};
+use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext, Segment};
 use crate::zone_checker::ZoneChecker;
 use crate::{Coverage, FaultPath};
 
@@ -28,6 +28,7 @@ const MAX_NODES_PER_TASK: usize = 2;
 
 /// Takes a packet's sender, receiver and contents.
 pub(crate) type PacketEditor = Box<dyn FnMut(NodeId, NodeId, &Bytes) -> Option<Bytes> + Send>;
+type SessionEditor = Box<dyn FnMut(&mut Bytes) + Send>;
 
 pub(crate) struct Cluster {
     pub environment: Environment,
@@ -39,6 +40,8 @@ pub(crate) struct Cluster {
     pub coverage: Coverage,
     /// If set, may precede each packet with a damaged copy.
     pub packet_editor: Option<PacketEditor>,
+    /// If set, changes each packet between a remote host and a storage node.
+    pub session_editor: Option<SessionEditor>,
     /// By process index: the remote hosts, the members, and then the processes with a duplicated identity.
     nodes: Vec<Node>,
     /// Indexed like `nodes`.
@@ -59,6 +62,7 @@ impl Cluster {
             observations: Vec::new(),
             coverage: Coverage::default(),
             packet_editor: None,
+            session_editor: None,
             nodes: Vec::new(),
             next_event_times: Vec::new(),
             duplicates: BTreeMap::new(),
@@ -148,7 +152,7 @@ impl Cluster {
 
     /// Queues `input` for the process with the index `destination`. A second process with its identity gets
     /// half of that, and no session.
-    pub fn deliver_input(&mut self, arrival: Duration, destination: u32, input: Input) {
+    pub fn deliver_input(&mut self, arrival: Duration, destination: u32, mut input: Input) {
         let mut index = destination as usize;
         let destination = self.nodes[index].context.id;
         if let Some(duplicate) = self.duplicates.get(&destination)
@@ -161,6 +165,11 @@ impl Cluster {
             && let Some(copy) = edit_packet(*peer, destination, packet)
         {
             self.nodes[index].push_input(arrival, Input::DamagedPacket(*peer, copy));
+        }
+        if let Some(edit_packet) = &mut self.session_editor
+            && let Input::Segment(_, Segment::Open(packet) | Segment::Packet(packet)) = &mut input
+        {
+            edit_packet(packet);
         }
         self.nodes[index].push_input(arrival, input);
         self.next_event_times[index] = self.next_event_times[index].min(arrival);

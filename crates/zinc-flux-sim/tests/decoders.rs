@@ -46,6 +46,11 @@ fn damaged_messages_cause_no_panic() {
 }
 
 #[test]
+fn damaged_session_messages_cause_no_panic() {
+    check_cluster_target(fuzz::fuzz_session, 60, 5_000);
+}
+
+#[test]
 fn accepted_frames_keep_the_region_balanced() {
     check_target(fuzz::fuzz_frame);
 }

@@ -8,6 +8,7 @@ mod history;
 mod packets;
 mod salvage;
 mod samples;
+mod sessions;
 mod stream;
 mod validation;
 
@@ -22,6 +23,7 @@ pub use history::fuzz_history;
 pub use packets::{fuzz_message, fuzz_packet};
 pub use salvage::fuzz_salvage;
 use samples::{BLOB_SAMPLES, LEDGER_SAMPLES, LOG_SAMPLE};
+pub use sessions::fuzz_session;
 pub use stream::fuzz_stream;
 pub use validation::{RecordSample, fuzz_host_record, run_hosted_world};
 

@@ -13,12 +13,13 @@ use zinc_flux_replication::{Outbox, split_packet};
 
 use super::apply_edits;
 use crate::Scenario;
+use crate::cluster::Cluster;
 
 /// `fuzz_message` damages this many messages, of this many packets before the scenario's end.
 const MESSAGE_COUNT: usize = 1000;
 const RECENT_PACKET_COUNT: usize = 100;
 
-fn apply_random_edits(sample: &[u8], rng: &mut Rng) -> Vec<u8> {
+pub(super) fn apply_random_edits(sample: &[u8], rng: &mut Rng) -> Vec<u8> {
     let mut edits = vec![0; 4 * rng.usize(1..=3)];
     rng.fill(&mut edits);
     apply_edits(sample, &edits)
@@ -62,7 +63,8 @@ pub fn fuzz_message(input: &[u8]) -> usize {
     };
     let accepted_count = Arc::<AtomicUsize>::default();
     let counter = accepted_count.clone();
-    Scenario::generate(seed).run_prefix(Box::new(record_packet), duration, move |cluster| {
+    let add_editor = |cluster: &mut Cluster| cluster.packet_editor = Some(Box::new(record_packet));
+    Scenario::generate(seed).run_prefix(add_editor, duration, move |cluster| {
         let packets = Vec::from_iter(packets.try_iter());
         let messages = Vec::from_iter(packets.iter().rev().take(RECENT_PACKET_COUNT).flat_map(
             |(sender, receiver, packet)| {

@@ -29,7 +29,7 @@ pub(crate) use host::PhysicsFault;
 use process::Process;
 pub use remote_host::RecordDamage;
 pub(crate) use role::Core;
-use streams::Segment;
+pub(crate) use streams::Segment;
 
 /// A process that its physics has crashed is started again after this time.
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);

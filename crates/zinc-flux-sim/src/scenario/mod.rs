@@ -188,7 +188,7 @@ impl Scenario {
     /// Runs the scenario for `duration`, and then passes its cluster to `inspect_cluster`.
     pub(crate) fn run_prefix(
         self,
-        packet_editor: PacketEditor,
+        prepare_cluster: impl FnOnce(&mut Cluster),
         duration: Duration,
         inspect_cluster: impl FnOnce(&mut Cluster) + 'static,
     ) {
@@ -199,7 +199,7 @@ impl Scenario {
             self.spare_node_count,
             self.has_upgrade,
         );
-        cluster.packet_editor = Some(packet_editor);
+        prepare_cluster(&mut cluster);
         Simulation::run_to_completion(cluster, drop, async move |simulation| {
             simulation
                 .run_with_timeout(duration, self.run_phases(&simulation))
