@@ -40,7 +40,7 @@ pub(crate) struct Cluster {
     pub coverage: Coverage,
     /// If set, may precede each packet with a damaged copy.
     pub packet_editor: Option<PacketEditor>,
-    /// If set, changes each packet between a remote host and a storage node.
+    /// If set, changes each packet from a remote host.
     pub session_editor: Option<SessionEditor>,
     /// By process index: the remote hosts, the members, and then the processes with a duplicated identity.
     nodes: Vec<Node>,
@@ -166,7 +166,8 @@ impl Cluster {
         {
             self.nodes[index].push_input(arrival, Input::DamagedPacket(*peer, copy));
         }
-        if let Some(edit_packet) = &mut self.session_editor
+        if index >= self.count_remote_hosts()
+            && let Some(edit_packet) = &mut self.session_editor
             && let Input::Segment(_, Segment::Open(packet) | Segment::Packet(packet)) = &mut input
         {
             edit_packet(packet);

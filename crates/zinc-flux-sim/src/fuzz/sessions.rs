@@ -1,6 +1,6 @@
-//! Damages the messages between remote hosts and storage nodes, under valid checksums.
+//! Damages the messages of remote hosts, under valid checksums.
 //!
-//! Invariant checked: no such message makes a storage node or a host panic. An input seeds the faults of a
+//! Invariant checked: no such message makes a storage node, a host or a client panic. An input seeds the faults of a
 //! scenario and the edits of its messages.
 
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use zinc_flux_cluster::Request;
 use zinc_flux_replication::{NodeId, Outbox, split_packet};
 
 use super::packets::apply_random_edits;
@@ -16,7 +17,13 @@ use crate::Scenario;
 
 const SCENARIO_DURATION: Duration = Duration::from_secs(4);
 
-/// Runs a scenario with remote hosts, and damages one in 4 to 256 of its messages. Returns their number.
+/// Returns whether `message` is a variant, an ID and a request. Its client would get the response to another
+/// request, and `fuzz_message` covers these.
+fn is_request(message: &[u8]) -> bool {
+    postcard::take_from_bytes::<(u32, u64, Request)>(message).is_ok_and(|(_, rest)| rest.is_empty())
+}
+
+/// Runs a scenario with remote hosts, and damages one in 4 to 256 of their messages. Returns their number.
 pub fn fuzz_session(input: &[u8]) -> usize {
     // Every third seed has remote hosts.
     let seed = u64::from(crc32fast::hash(input)) * 3 + 2;
@@ -25,7 +32,7 @@ pub fn fuzz_session(input: &[u8]) -> usize {
     let damage_packet = move |packet: &mut Bytes| {
         let mut outbox = Outbox::default();
         for (channel, payload) in split_packet(packet).flatten() {
-            let is_damaged = rng.u32(..interval) == 0;
+            let is_damaged = rng.u32(..interval) == 0 && !is_request(payload);
             counter.fetch_add(is_damaged.into(), Ordering::Relaxed);
             outbox.push(NodeId(0), channel, |buffer| match is_damaged {
                 true => buffer.extend(apply_random_edits(payload, &mut rng)),

@@ -9,19 +9,51 @@ use std::time::Duration;
 
 use zinc_flux_ledger::ForwardedValues;
 
-use crate::message::AnyRegionRequest::Peer;
+use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::host::{WriteId, WriteOutcome};
-use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError};
+use crate::message::{
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
+};
 use crate::region::writer_context::{DeferredResponse, DeferredResponses};
 use crate::request::ReplyTo;
 
 /// An older write waits for the registry or for an offer, and no longer counts against the window.
 const MAX_WINDOW_AGE: Duration = Duration::from_millis(250);
 
+/// The variant of a response and its number of results, on which the origin of the request relies.
+#[derive(PartialEq, Eq)]
+enum ResponseShape {
+    Commands(usize),
+    Claims(usize),
+    Other,
+}
+
+impl ResponseShape {
+    fn from_request(request: &AnyRegionRequest) -> Self {
+        match request {
+            Peer(
+                RegionPeerRequest::ExecuteCommands(commands)
+                | RegionPeerRequest::ReplayCommands(_, commands),
+            ) => Self::Commands(commands.len()),
+            Public(RegionRequest::ClaimAccounts(ids)) => Self::Claims(ids.len()),
+            _ => Self::Other,
+        }
+    }
+
+    fn from_response(response: &RegionResponse) -> Self {
+        match response {
+            RegionResponse::Commands(results) => Self::Commands(results.len()),
+            RegionResponse::Claims(statuses) => Self::Claims(statuses.len()),
+            _ => Self::Other,
+        }
+    }
+}
+
 struct ForwardedWrite {
     reply_to: ReplyTo,
     cost: usize,
     send_time: Duration,
+    response_shape: ResponseShape,
     /// The request, if its response is read from the committed state.
     read: Option<Box<AnyRegionRequest>>,
 }
@@ -79,6 +111,7 @@ impl ForwardedWrites {
             reply_to,
             cost: request.estimate_cost(),
             send_time: now,
+            response_shape: ResponseShape::from_request(request),
             read: is_read.then(|| request.clone().into()),
         };
         match request {
@@ -121,8 +154,13 @@ impl ForwardedWrites {
             let response = match (outcome, write.read) {
                 (WriteOutcome::Failed(error), _) => DeferredResponse::Failed(error),
                 (_, Some(request)) => DeferredResponse::Read(*request),
-                (WriteOutcome::Ready(response), None) => DeferredResponse::Ready(response),
-                (WriteOutcome::Read, None) => DeferredResponse::Failed(RequestError::NotLeader),
+                (WriteOutcome::Ready(response), None)
+                    if ResponseShape::from_response(&response) == write.response_shape =>
+                {
+                    DeferredResponse::Ready(response)
+                }
+                // The origin of a write with a malformed answer retries.
+                _ => DeferredResponse::Failed(RequestError::NotLeader),
             };
             Some((write.reply_to, response))
         });
