@@ -295,13 +295,18 @@ impl Holder {
         server: &RegionServer,
         append: &mut Append,
     ) -> Option<Result<ValidatedRecord, EndCause>> {
-        if self.validation.is_running() {
+        if self.validation.poll_job() {
             return None;
         } else if let Err(cause) = self.check_append(server, append) {
             return Some(Err(EndCause::Refused(cause)));
         }
         self.permit_view_values(context);
-        let result = (self.validation).poll_result(&context.config, append, &self.values)?;
+        let result = (self.validation).poll_result(
+            &context.config,
+            append,
+            self.inbox.iter_mut(),
+            &self.values,
+        )?;
         Some(result.map_err(|error| match error {
             // The value may be from the previous leader, or from the later view of another node.
             ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {

@@ -1,8 +1,10 @@
 //! Validates a host's records: small ones at once, and large ones in a job without the node's lock.
 //!
 //! Invariant: the validator sees each record once. If the host must send a record again whose job has
-//! started, that job's result applies to the copy.
+//! started, that job's result applies to the copy. A job takes all waiting records, so it keeps up however
+//! late it runs.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use zinc_flux_ledger::{
 };
 
 use crate::config::CoreConfig;
-use crate::message::host::Append;
+use crate::message::host::{Append, HolderMessage};
 use crate::region::account_cache::{TableKind, advance_table};
 use crate::region::state_jobs::is_job_worthwhile;
 use crate::region::writer::build_ledger_config;
@@ -22,8 +24,10 @@ use crate::region::writer_context::WriterResources;
 const LOCK_MESSAGE: &str = "nothing panics under the lock";
 
 type ValidationResult = Result<ValidatedRecord, ValidationError>;
+/// The checksum and the result of each record, in order.
+type JobResults = VecDeque<(u32, ValidationResult)>;
 /// Empty until the job has run.
-type JobOutput = Arc<Mutex<Option<(Box<RecordValidator>, ValidationResult)>>>;
+type JobOutput = Arc<Mutex<Option<(Box<RecordValidator>, JobResults)>>>;
 
 /// A validator, which sums all cells when it is created.
 enum LazyValidator {
@@ -40,11 +44,35 @@ impl LazyValidator {
     }
 }
 
-struct JobInput {
-    validator: LazyValidator,
+struct JobRecord {
     record: Bytes,
+    checksum: u32,
     tags: InputTags,
     report: Option<TickReport>,
+}
+
+impl JobRecord {
+    fn from_append(append: &mut Append) -> Self {
+        Self {
+            record: append.record.clone(),
+            checksum: append.checksum,
+            tags: append.tags,
+            report: (append.tick.as_mut()).map(|tick| std::mem::take(&mut tick.report)),
+        }
+    }
+
+    fn validate_record(
+        self,
+        validator: &mut RecordValidator,
+        values: &ForwardedValues,
+    ) -> ValidationResult {
+        validator.validate_record(&self.record, &self.tags, self.report, values)
+    }
+}
+
+struct JobInput {
+    validator: LazyValidator,
+    records: Vec<JobRecord>,
     values: ForwardedValues,
     output: JobOutput,
 }
@@ -59,9 +87,15 @@ impl ValidationJob {
     pub fn run(&mut self) {
         if let Some(input) = self.input.take() {
             let mut validator = input.validator.build_validator();
-            let result =
-                validator.validate_record(&input.record, &input.tags, input.report, &input.values);
-            *input.output.lock().expect(LOCK_MESSAGE) = Some((validator, result));
+            let results = (input.records.into_iter())
+                .map(|record| {
+                    (
+                        record.checksum,
+                        record.validate_record(&mut validator, &input.values),
+                    )
+                })
+                .collect();
+            *input.output.lock().expect(LOCK_MESSAGE) = Some((validator, results));
         }
     }
 }
@@ -70,8 +104,9 @@ pub(super) struct Validation {
     region: RegionId,
     /// `None` while a job has it.
     validator: Option<LazyValidator>,
-    /// The checksum of the record of that job, and its result.
-    running_job: Option<(u32, JobOutput)>,
+    running_job: Option<JobOutput>,
+    /// The results of the last job that have not been taken.
+    results: JobResults,
     /// The job that the driver has not been given yet.
     pub new_job: Option<ValidationJob>,
     /// What the validator has yet to adopt, and whether its sweep evicts accounts.
@@ -90,6 +125,7 @@ impl Validation {
             region: state.get_id(),
             validator: Some(validator),
             running_job: None,
+            results: VecDeque::new(),
             new_job: None,
             packed_accounts: None,
         }
@@ -120,47 +156,54 @@ impl Validation {
         )
     }
 
-    pub fn is_running(&self) -> bool {
-        (self.running_job.as_ref()).is_some_and(|job| job.1.lock().expect(LOCK_MESSAGE).is_none())
+    /// Returns whether a job has the validator, after taking it back from one that has run.
+    pub fn poll_job(&mut self) -> bool {
+        let output =
+            (self.running_job.as_ref()).and_then(|job| job.lock().expect(LOCK_MESSAGE).take());
+        if let Some((validator, results)) = output {
+            self.validator = Some(LazyValidator::Built(validator));
+            (self.running_job, self.results) = (None, results);
+        }
+        self.running_job.is_some()
     }
 
-    /// Returns the result for the next record, or `None` until a job has it. The caller then repeats the call.
-    pub fn poll_result(
+    /// Returns the result for the next record, or starts a job for it and for the `later_messages` that continue
+    /// it. The caller repeats the call once [`poll_job`](Self::poll_job) returns false.
+    pub fn poll_result<'a>(
         &mut self,
         config: &CoreConfig,
         append: &mut Append,
+        later_messages: impl Iterator<Item = &'a mut HolderMessage>,
         values: &ForwardedValues,
     ) -> Option<ValidationResult> {
-        if let Some((checksum, output)) = &self.running_job {
-            let (validator, result) = output.lock().expect(LOCK_MESSAGE).take()?;
-            let is_same_record = *checksum == append.checksum;
-            (self.validator, self.running_job) = (Some(LazyValidator::Built(validator)), None);
-            return Some(match is_same_record {
-                true => result,
-                false => Err(ValidationError::UnexpectedEntry(
-                    "other contents than its first copy",
-                )),
+        if let Some((checksum, result)) = self.results.pop_front() {
+            let error = ValidationError::UnexpectedEntry("other contents than its first copy");
+            return Some(if checksum == append.checksum {
+                result
+            } else {
+                Err(error)
             });
         }
-        let report = append
-            .tick
-            .as_mut()
-            .map(|tick| std::mem::take(&mut tick.report));
+        let record = JobRecord::from_append(append);
         if append.record.len() < config.min_apply_job_bytes
             && let Some(validator) = self.get_validator_mut()
         {
-            return Some(validator.validate_record(&append.record, &append.tags, report, values));
+            return Some(record.validate_record(validator, values));
         }
-        let output = JobOutput::default();
+        let mut records = vec![record];
+        for message in later_messages {
+            if let HolderMessage::Append(later) = message
+                && later.sequence == append.sequence + records.len() as u64
+            {
+                records.push(JobRecord::from_append(later));
+            }
+        }
         let input = JobInput {
             validator: self.validator.take().expect("no job is running"),
-            record: append.record.clone(),
-            tags: append.tags,
-            report,
+            records,
             values: values.clone(),
-            output: output.clone(),
+            output: self.running_job.insert(JobOutput::default()).clone(),
         };
-        self.running_job = Some((append.checksum, output));
         self.new_job = Some(ValidationJob {
             region: self.region,
             input: Some(input.into()),
