@@ -110,10 +110,8 @@ def record_history(arguments: argparse.Namespace) -> None:
         raise ValueError("--rolling-upgrade requires --upgrade-from and --nodes of at least 3")
     if arguments.salvage and (arguments.cluster or arguments.machines):
         raise ValueError("--salvage excludes --cluster and --machines")
-    if arguments.hosts and (
-        arguments.cluster or arguments.upgrade_from or arguments.machines or arguments.salvage
-    ):
-        raise ValueError("--hosts excludes --cluster, --upgrade-from, --machines and --salvage")
+    if arguments.hosts and (arguments.cluster or arguments.upgrade_from or arguments.machines):
+        raise ValueError("--hosts excludes --cluster, --upgrade-from and --machines")
     if arguments.machines:
         if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
             raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")

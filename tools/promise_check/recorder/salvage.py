@@ -51,9 +51,13 @@ def salvage_world(session: Session, cluster: LocalCluster, rng: random.Random) -
         rng.choice(cluster.nodes).stop_process()
     report = json.loads(run_command("salvage", f"--output={path}", "--json"))
     run_command("node", "prepare-restore", path)
+    for host in cluster.hosts:
+        host.stop_process()
     for node in cluster.nodes:
         node.stop_process()
         node.enter_successor(report["world_id"])
         node.start_process()
+    for host in cluster.hosts:
+        host.start_process()
     run_command("restore", path)
     session.history.append_event("fault", start=start, name="salvage")
