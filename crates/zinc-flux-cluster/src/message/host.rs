@@ -129,6 +129,8 @@ pub(crate) enum HolderMessage {
         term: u64,
         /// That of the latest `CommitReport`, or 0.
         event_sequence: u64,
+        /// The latest `ValueSummary`, or nothing.
+        value_summary: Bytes,
     },
     Append(Box<Append>),
     /// Responses that no new record backs. They leave once every earlier record has committed.
@@ -266,6 +268,8 @@ pub(crate) enum LeaderMessage {
         settings: LeaderSettings,
         next_sequence: u64,
     },
+    /// The markers that the following messages may hold. The next leader needs them for its validation.
+    ValueSummary(Bytes),
     Input(LinkInput),
     Notice(WriterNotice),
     Write {
@@ -305,9 +309,7 @@ pub(crate) struct CommitReport {
     pub sequence: u64,
     /// The latest format of which the host may append records.
     pub format_version: u8,
-    /// The committed state's tick, audit epoch and pointer version.
-    pub tick: u64,
-    pub audit_epoch: u64,
+    /// That of the committed state.
     pub pointer_version: u64,
     /// The record up to which `events` and the earlier reports have every event.
     pub event_sequence: u64,

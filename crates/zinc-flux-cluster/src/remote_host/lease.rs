@@ -125,6 +125,7 @@ impl HeldLease {
             }
             LeaderMessage::Committed(report) => self.handle_commit_report(context, report),
             LeaderMessage::TimeRange(range_ms) => self.channel.set_time_range(now, range_ms),
+            LeaderMessage::ValueSummary(summary) => self.channel.value_summary = summary,
             LeaderMessage::Recall => self.recall_lease(),
             LeaderMessage::Input(_)
             | LeaderMessage::Grant(_)

@@ -50,6 +50,7 @@ pub(super) struct LeaseChannel {
     progress_time: Duration,
     /// The record up to which the application has had every event.
     pub event_sequence: u64,
+    pub value_summary: Bytes,
     /// What accompanies the record of the tick that is being staged.
     pub staged_tick: Option<AppendedTick>,
 }
@@ -78,6 +79,7 @@ impl LeaseChannel {
             record_bytes: 0,
             progress_time: now,
             event_sequence: 0,
+            value_summary: Bytes::new(),
             staged_tick: None,
         }
     }
@@ -126,6 +128,7 @@ impl LeaseChannel {
             HolderMessage::Resumed {
                 term,
                 event_sequence: self.event_sequence,
+                value_summary: self.value_summary.clone(),
             },
         );
         let first_sequence = self.last_sequence + 1 - self.records.len() as u64;

@@ -6,11 +6,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
+use crate::codec::{Reader, write_value};
 use crate::world::RegionSet;
 use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition, RegionId};
 
 /// The number of distinct values of each kind that are retained.
 const MAX_VALUE_COUNT: usize = 64;
+const SUMMARY_MARKER_COUNT: usize = 8;
 
 /// The values that a remote host's records may log besides tagged input. A clone shares their memory.
 #[derive(Clone, Debug, Default)]
@@ -84,6 +88,46 @@ impl ForwardedValues {
     pub fn set_max_format_version(&mut self, version: u8) {
         if version > self.0.format_version.max(FORMAT_VERSION) {
             Arc::make_mut(&mut self.0).format_version = version;
+        }
+    }
+
+    /// Returns whether `other` is a clone, and neither has changed since.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Encodes the latest markers and modes, which the next storage leader may never see. The host stores
+    /// the result for it, under a checksum that the host does not compute.
+    pub fn encode_summary(&self) -> Bytes {
+        let markers = Vec::from_iter(self.0.markers.iter().take(SUMMARY_MARKER_COUNT));
+        let mut output = Vec::new();
+        write_value(
+            &(markers, self.0.settled_epoch, self.0.modes.front()),
+            &mut output,
+        );
+        let checksum = crc32fast::hash(&output);
+        output.extend(checksum.to_le_bytes());
+        output.into()
+    }
+
+    /// Permits the values of an earlier [`encode_summary`](Self::encode_summary), unless it is damaged.
+    pub fn merge_summary(&mut self, summary: &[u8]) {
+        let Some((contents, _)) = (summary.split_last_chunk())
+            .filter(|(contents, checksum)| crc32fast::hash(contents).to_le_bytes() == **checksum)
+        else {
+            return;
+        };
+        if let Ok((markers, settled_epoch, modes)) =
+            Reader::new(contents).read_value::<(Vec<_>, _, Option<_>)>()
+        {
+            markers
+                .into_iter()
+                .rev()
+                .for_each(|marker| self.add_marker(marker));
+            self.add_settled_epoch(settled_epoch);
+            if let Some(modes) = modes {
+                push_value(&mut Arc::make_mut(&mut self.0).modes, modes);
+            }
         }
     }
 }

@@ -231,6 +231,7 @@ impl Holder {
                 HolderMessage::Resumed {
                     term,
                     event_sequence,
+                    value_summary,
                 },
             ) if term == server.term => {
                 if !events.is_complete_after(event_sequence) {
@@ -239,6 +240,7 @@ impl Holder {
                     ));
                 }
                 (self.phase, self.is_confirmed) = (Phase::Active, true);
+                self.values.merge_summary(&value_summary);
                 self.channel.restart_reports(event_sequence);
                 server.restart_writer_input(state);
                 context.metrics.resumed_lease_count += 1;
@@ -308,7 +310,7 @@ impl Holder {
             &self.values,
         )?;
         Some(result.map_err(|error| match error {
-            // The value may be from the previous leader, or from the later view of another node.
+            // The value may be from the later view of another node.
             ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
                 EndCause::Unresumable(error.to_string())
             }
@@ -403,7 +405,7 @@ impl Holder {
             }
         }
         self.channel
-            .send_message(context, LeaderMessage::Notice(notice));
+            .send_input(context, &self.values, LeaderMessage::Notice(notice));
     }
 
     /// Tells the host what has committed. `uncommitted_count` is the number of its records that have not.
@@ -468,7 +470,7 @@ impl Holder {
         let input = exchange.drain_input(&mut self.values)?;
         self.urgent_input_time = self.urgent_input_time.or(is_urgent.then_some(now));
         self.channel
-            .send_message(context, LeaderMessage::Input(input));
+            .send_input(context, &self.values, LeaderMessage::Input(input));
         None
     }
 
@@ -492,8 +494,9 @@ impl Holder {
                 queue.pop(&mut LocalContext::new(context, server, state), true)?;
             let id = (self.writes).add_write(now, reply_to, &mut request, &mut self.values);
             let is_resent = context.inbound_requests.is_resent(reply_to);
-            self.channel.send_message(
+            self.channel.send_input(
                 context,
+                &self.values,
                 LeaderMessage::Write {
                     id,
                     request,

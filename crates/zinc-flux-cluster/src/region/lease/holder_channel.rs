@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_ledger::{ForwardedValues, RegionId, RegionState};
 
 use super::event_history::EventHistory;
 use crate::context::Context;
@@ -25,6 +25,8 @@ pub(super) struct HolderChannel {
     event_sequence: u64,
     /// The latest time range that the host was sent, and when.
     time_range: (RangeInclusive<u64>, Duration),
+    /// The values of the latest `ValueSummary`.
+    summarized_values: ForwardedValues,
 }
 
 impl HolderChannel {
@@ -36,6 +38,7 @@ impl HolderChannel {
             reported_progress: Some((0, state.get_pointer_version())),
             event_sequence: 0,
             time_range: (0..=0, Duration::ZERO),
+            summarized_values: ForwardedValues::default(),
         }
     }
 
@@ -48,6 +51,23 @@ impl HolderChannel {
             };
             context.host_sessions.send_message(session, &message);
         }
+    }
+
+    /// Sends `message`, whose markers `values` must include.
+    pub fn send_input(
+        &mut self,
+        context: &mut Context,
+        values: &ForwardedValues,
+        message: LeaderMessage,
+    ) {
+        if !self.summarized_values.is_same_version(values) {
+            self.summarized_values = values.clone();
+            self.send_message(
+                context,
+                LeaderMessage::ValueSummary(values.encode_summary()),
+            );
+        }
+        self.send_message(context, message);
     }
 
     pub fn build_settings(
@@ -82,6 +102,8 @@ impl HolderChannel {
     /// Makes a report due, with the events of the records after `event_sequence`.
     pub fn restart_reports(&mut self, event_sequence: u64) {
         (self.reported_progress, self.event_sequence) = (None, event_sequence);
+        // The latest summary may have been lost with its session.
+        self.summarized_values = ForwardedValues::default();
     }
 
     /// Tells the host that its records up to `sequence` have committed, unless it knows all that follows from them.
@@ -101,8 +123,6 @@ impl HolderChannel {
         let report = CommitReport {
             sequence,
             format_version: context.get_format_version(),
-            tick: state.get_tick(),
-            audit_epoch: state.get_epoch(),
             pointer_version: state.get_pointer_version(),
             event_sequence: self.event_sequence,
             events,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{HostEventKind, RegionRequest, Request};
 use zinc_flux_ledger::RegionId;
 
@@ -78,6 +79,27 @@ fn hosts_keep_their_regions() {
         17,
         |_| {},
         |_| {},
+        |cluster| {
+            cluster.assert_no_rewind();
+            assert_eq!(cluster.count_acquisitions(), 2);
+        },
+    );
+}
+
+#[test]
+fn hosts_keep_their_regions_during_an_audit() {
+    let begin_audit = |cluster: &mut TestCluster| {
+        cluster.submit_request(
+            2,
+            Request::Control(ControlRequest::Audit {
+                retains_state: false,
+            }),
+        );
+    };
+    check_every_step(
+        24,
+        |_| {},
+        begin_audit,
         |cluster| {
             cluster.assert_no_rewind();
             assert_eq!(cluster.count_acquisitions(), 2);
