@@ -142,40 +142,17 @@ one host, but after two unrelated kills in a row innocent regions would resume o
 
 ### Validation
 
-Ledger `RecordValidator` holds a clone of the state with every accepted record. It replaces the leader's copy, so storage needs no more memory than today. The fault model is a
-host that corrupts its memory or runs a wrong build, not one that attacks: it can create units through sources anyway.
-
-| Check | Prevents |
-|---|---|
-| Size limit, format version, CRC-32 | Damage after the seal |
-| `apply_record`, inside `catch_unwind` | A record that stops three replicas |
-| Only events that a writer produces; a marker, quantity, bound or mode only with the value that storage forwarded | A false cut or configuration |
-| Each credit, arrival, acknowledgement, received delivery and released delivery matches its **input tag** | Units that nobody sent; a parcel that is dropped before it has arrived |
-| Escrow stays within its bound, and no field total is negative | A state from which no leader can start |
-
-A tag is a 64-bit hash that storage computes and the host only copies. For a link it covers the sequence and the sender's cumulative checksum, which every frame has, and
-separately the acknowledged sequence and totals. The validator keeps the running checksum of the applied counters with `summarize_section`, and recomputes the tag from the record.
-For a delivery it covers the stream, the number and the contents. A new storage leader can therefore check resent records without
-the frames that its predecessor saw.
-
-The validator also returns the `TickOutput` and the `DeferrableRecord`, which follow from the record and its state. Only halos and responses are taken on trust, and neither holds units.
+Ledger `RecordValidator` holds a clone of the state with every accepted record, in place of the leader's copy. [Its journal](record-validation.md) has the checks.
 After a refusal it is partly changed: the leader drops it, revokes the lease and counts a failure. Replicas log nothing of that record. A record from 128 KiB on, and the first
 one of a large region, is validated in a job that owns the validator (`lease/validation.rs`). Smaller ones take about 10 µs, less than the two wake-ups of a job.
 
 A host answers only the writes that it was sent. Storage itself builds the receipts of deliveries and the results of cuts and traces, from the committed state.
 
-The fuzz target's oracle is: after any accepted sequence, followers apply it, `RegionLeader::new` and its first checkpoint succeed, and an audit of the two-region world balances.
 An embedded leader has no use for validation, because the same process holds the replica.
 
-### Cold accounts
+### Idle accounts
 
-`Prepare` has the manifest, so the host needs the packed pages, about 40 bytes per account, and fetches them before it reports ready. State blobs stay on storage: the host opens them with
-`Blob::from_source`, whose `BlobSource` sends `ReadBlob` on a second, blocking connection. `StateGate` and the account jobs then work unchanged, and the rare write that reads a state itself
-waits one round trip instead of one disk read. A failed read releases the lease.
-
-Each replica packs on its own, so blob IDs differ between them. The lease therefore pins the `Blob` handles of its snapshot on the node that sent it, for as long as the session lives.
-The host never packs. When its decoded accounts exceed the budget, or that node is lost, the current leader sends the manifest of its packed pages with their log index. The host adopts them, as a
-local leader adopts its replica's, and sweeps. **This is the least certain part:** the table's generations are local, and must be mapped to sequences. Until it works, a regrant to the same host has the same effect.
+A host holds packed pages without states, and reads a state from storage by its account's ID. See [the journal](host-accounts.md).
 
 ## Results
 

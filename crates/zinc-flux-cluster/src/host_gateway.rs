@@ -149,6 +149,7 @@ pub(crate) fn check_request(
 fn send_view(context: &mut Context, id: SessionId) {
     let view = context.routes.get_view();
     if let Some(session) = context.host_sessions.get_session_mut(id)
+        && !session.is_reader
         && session.view_version < view.version
         && view.world.is_some()
     {
@@ -231,12 +232,15 @@ impl HostGateway {
         if std::mem::replace(&mut self.checked_versions, versions) == versions {
             return;
         }
-        let results = context.host_sessions.iter_sessions().map(|(id, session)| {
-            (
-                id,
-                check_credentials(context, session.token_hash, session.max_format_version),
-            )
-        });
+        let results = context
+            .host_sessions
+            .iter_all_sessions()
+            .map(|(id, session)| {
+                (
+                    id,
+                    check_credentials(context, session.token_hash, session.max_format_version),
+                )
+            });
         for (id, result) in results.collect::<Vec<_>>() {
             match result {
                 Ok(_) => send_view(context, id),

@@ -1,7 +1,7 @@
 //! The sessions of remote hosts with this storage node, and the regions that they offer to run.
 //!
 //! Invariant: only a session whose token is valid has offers or receives anything but `Refused`, and each
-//! host has at most one such session.
+//! host has at most one such session besides its readers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -52,6 +52,8 @@ pub(crate) struct HostSession {
     /// The version of the view that the host has been sent.
     pub view_version: LogId,
     pub is_draining: bool,
+    /// See [`Hello::is_reader`].
+    pub is_reader: bool,
     /// When the latest packet, or part of one, arrived.
     receive_time: Duration,
     ping: Option<Ping>,
@@ -73,6 +75,7 @@ impl HostSession {
             max_format_version: hello.max_format_version,
             view_version: hello.view_version,
             is_draining: false,
+            is_reader: hello.is_reader,
             receive_time: now,
             ping: None,
             offered_regions: BTreeSet::new(),
@@ -122,13 +125,15 @@ impl HostSessions {
 
     /// Authenticates the session `id`, which replaces any earlier one of its host.
     pub fn accept_session(&mut self, id: SessionId, session: HostSession) {
-        if let Some(previous_id) = self.find_session(session.descriptor.id) {
-            self.refuse_session(previous_id, "the host has opened another session", false);
-        }
         self.unauthenticated.remove(&id);
-        self.host_sessions.insert(session.descriptor.id, id);
+        if !session.is_reader {
+            if let Some(previous_id) = self.find_session(session.descriptor.id) {
+                self.refuse_session(previous_id, "the host has opened another session", false);
+            }
+            self.host_sessions.insert(session.descriptor.id, id);
+            self.revision += 1;
+        }
         self.sessions.insert(id, session);
-        self.revision += 1;
     }
 
     pub fn mark_draining(&mut self, id: SessionId) {
@@ -154,7 +159,11 @@ impl HostSessions {
 
     pub fn remove_session(&mut self, id: SessionId) {
         self.unauthenticated.remove(&id);
-        if let Some(session) = self.sessions.remove(&id) {
+        if let Some(session) = self
+            .sessions
+            .remove(&id)
+            .filter(|session| !session.is_reader)
+        {
             self.host_sessions.remove(&session.descriptor.id);
             self.revision += 1;
             for region in session.offered_regions {
@@ -176,7 +185,12 @@ impl HostSessions {
         self.host_sessions.get(&host).copied()
     }
 
+    /// Iterates over the sessions of hosts, without those of readers.
     pub fn iter_sessions(&self) -> impl Iterator<Item = (SessionId, &HostSession)> {
+        (self.iter_all_sessions()).filter(|(_, session)| !session.is_reader)
+    }
+
+    pub fn iter_all_sessions(&self) -> impl Iterator<Item = (SessionId, &HostSession)> {
         self.sessions.iter().map(|(&id, session)| (id, session))
     }
 
@@ -252,7 +266,11 @@ impl HostSessions {
     }
 
     pub fn set_offer(&mut self, id: SessionId, region: RegionId, offer: Option<RegionOffer>) {
-        let Some(session) = self.sessions.get_mut(&id) else {
+        let Some(session) = self
+            .sessions
+            .get_mut(&id)
+            .filter(|session| !session.is_reader)
+        else {
             return;
         };
         if let Some(offer) = offer {

@@ -54,6 +54,6 @@ pub use node::NodeCore;
 pub use region::{
     BackgroundJob, HistoryScan, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
 };
-pub use remote_host::{HostConfig, HostCore};
+pub use remote_host::{HostConfig, HostCore, SimulatedStateReader, StateQuery, StateReader};
 pub use request::MAX_PENDING_REQUEST_COUNT;
 pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

@@ -5,11 +5,13 @@
 //! node order. The result is the same on any number of threads.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use rayon::prelude::*;
+use zinc_flux_cluster::SimulatedStateReader;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::SimulatedFileSystem;
@@ -51,6 +53,7 @@ pub(crate) struct Cluster {
     /// The process that acquired each region in each term.
     leaders: BTreeMap<(RegionId, u64), u32>,
     zone_checker: ZoneChecker,
+    state_reader: Arc<SimulatedStateReader>,
 }
 
 impl Cluster {
@@ -68,13 +71,19 @@ impl Cluster {
             duplicates: BTreeMap::new(),
             leaders: BTreeMap::new(),
             zone_checker: ZoneChecker::default(),
+            state_reader: Arc::default(),
         }
     }
 
     /// Adds a stopped remote host or node, which the workload names by `process_index`.
     pub fn add_process(&mut self, process_index: u32, disk: SimulatedFileSystem) {
         self.nodes.push(Node::new(
-            NodeContext::new(process_index, &self.environment.plan, self.rng.fork()),
+            NodeContext::new(
+                process_index,
+                &self.environment.plan,
+                self.rng.fork(),
+                self.state_reader.clone(),
+            ),
             disk,
         ));
         self.next_event_times.push(Duration::MAX);
@@ -214,6 +223,12 @@ impl Cluster {
 
     fn merge_outputs(&mut self, index: usize) {
         let mut outputs = std::mem::take(&mut self.nodes[index].context.outputs);
+        let is_segment = |message: &(_, _, Input)| matches!(message.2, Input::Segment(..));
+        if let Some(core) = self.nodes[index].get_core()
+            && outputs.messages.iter().any(is_segment)
+        {
+            self.state_reader.observe_node(core);
+        }
         for (arrival, destination, input) in outputs.messages.drain(..) {
             self.deliver_input(arrival, destination, input);
         }

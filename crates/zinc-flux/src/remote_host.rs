@@ -3,6 +3,7 @@
 //! Invariant: `connect` returns a host only after a storage node has accepted its token.
 
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zinc_flux_cluster::HostCore;
@@ -13,7 +14,7 @@ use crate::driver::{DriverState, IoRole};
 use crate::environment::generate_seed;
 use crate::network::Network;
 use crate::poller::Poller;
-use crate::transport::sessions::{Dialer, SessionTable};
+use crate::transport::sessions::{Dialer, SessionStateReader, SessionTable};
 use crate::{Environment, HostConfig, Node, NodeConfig, NodeFailure, NodeHandle, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,7 +43,8 @@ impl RemoteHost {
         environment: Environment,
     ) -> Result<Self, StartError> {
         config.validate()?;
-        let dialer = Dialer::new(load_host_tls_config(&config.ca_file)?);
+        let tls_config = load_host_tls_config(&config.ca_file)?;
+        let dialer = Dialer::new(tls_config.clone());
         let poller = Poller::new()?;
         let sessions = SessionTable::new(
             poller.get_registry(),
@@ -63,6 +65,7 @@ impl RemoteHost {
             build_label: config.build_label.clone(),
             zone: config.zone.clone(),
             core_count: config.core_count,
+            state_reader: Arc::new(SessionStateReader::new(tls_config)),
         };
         let core = HostCore::new(core_config, environment.clock.get_time());
         let network = Network::new(environment.clock, poller, None, Some(sessions));

@@ -91,6 +91,8 @@ pub(crate) struct Hello {
     pub descriptor: HostDescriptor,
     /// The version of the host's view, from which `View` continues.
     pub view_version: LogId,
+    /// Whether the session only reads accounts' states. It does not count as a host, and is sent no view.
+    pub is_reader: bool,
 }
 
 impl fmt::Debug for Hello {

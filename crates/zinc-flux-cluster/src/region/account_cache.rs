@@ -99,7 +99,7 @@ impl AccountCache {
     }
 
     /// Forgets the state of `region`, and voids a job's result for it.
-    pub(super) fn forget_region(&mut self, region: RegionId) {
+    pub fn forget_region(&mut self, region: RegionId) {
         self.forget_leader(region);
         self.set_memory(region, TableKind::Committed, AccountMemory::default());
         self.regions.remove(&region);
@@ -116,7 +116,7 @@ impl AccountCache {
     }
 
     /// Returns the regions that the next job packs, which hold half of the growth. It is empty unless one is due.
-    pub(super) fn begin_job(&mut self, config: &CoreConfig, now: Duration) -> Vec<RegionId> {
+    pub fn begin_job(&mut self, config: &CoreConfig, now: Duration) -> Vec<RegionId> {
         if self.total.added_bytes <= get_budget(config) / 4
             || self.has_job
             || now < self.next_job_time
@@ -146,7 +146,7 @@ impl AccountCache {
     }
 
     /// Lets the next job start once the sweeps of this one have begun, or later if it `has_failed`.
-    pub(super) fn end_job(&mut self, now: Duration, has_failed: bool) {
+    pub fn end_job(&mut self, now: Duration, has_failed: bool) {
         self.has_job = false;
         self.next_job_time = now
             + if has_failed {
@@ -157,7 +157,7 @@ impl AccountCache {
     }
 
     /// Returns whether a sweep that begins now evicts idle accounts.
-    pub(super) fn needs_eviction(&self, config: &CoreConfig) -> bool {
+    pub fn needs_eviction(&self, config: &CoreConfig) -> bool {
         self.measure_memory().0 > get_budget(config) / 2
     }
 }

@@ -87,7 +87,8 @@ type CutReader = (ReplyTo, Vec<(RegionId, u64)>);
 
 pub(super) struct PackedRegion {
     pub region: RegionId,
-    table: AccountTable,
+    /// `None` once the job has run.
+    table: Option<AccountTable>,
     /// `None` until the job has run, or if it could not write the blobs.
     pub result: Option<Result<Arc<PackedAccounts>, BlobError>>,
 }
@@ -96,19 +97,23 @@ pub(super) enum AccountJob {
     Load(Vec<Load>),
     /// Recounting a cut also releases its pages, which later writes would otherwise copy.
     Recount(Vec<(LazyReport, Option<CutReader>)>),
+    /// A remote host has no store, and its tables pack no state.
     Pack(Vec<PackedRegion>, Option<BlobStore>),
     Drop(Vec<Box<dyn Send>>),
     Segments(SegmentJob),
 }
 
 impl AccountJob {
-    pub fn for_packing(tables: Vec<(RegionId, AccountTable)>, store: BlobStore) -> Self {
+    pub fn for_packing(
+        tables: Vec<(RegionId, AccountTable)>,
+        store: impl Into<Option<BlobStore>>,
+    ) -> Self {
         let regions = tables.into_iter().map(|(region, table)| PackedRegion {
             region,
-            table,
+            table: Some(table),
             result: None,
         });
-        Self::Pack(regions.collect(), Some(store))
+        Self::Pack(regions.collect(), store.into())
     }
 
     pub fn get_class(&self) -> JobClass {
@@ -124,6 +129,7 @@ impl AccountJob {
     pub fn run(&mut self) {
         match self {
             Self::Load(loads) => {
+                AccountState::prefetch_states(loads.iter().flat_map(|load| &load.states));
                 for load in loads {
                     for state in load.states.drain(..) {
                         load.result = load.result.clone().and(state.load().map(drop));
@@ -131,26 +137,24 @@ impl AccountJob {
                 }
             }
             Self::Recount(cuts) => cuts.iter().for_each(|(report, _)| _ = &**report),
-            Self::Pack(regions, store) => {
-                if let Some(store) = store.take() {
-                    pack_regions(regions, &store);
-                }
-            }
+            Self::Pack(regions, store) => pack_regions(regions, store.take()),
             Self::Drop(values) => values.clear(),
             Self::Segments(job) => job.run(),
         }
     }
 }
 
-fn pack_regions(regions: &mut [PackedRegion], store: &BlobStore) {
+fn pack_regions(regions: &mut [PackedRegion], store: Option<BlobStore>) {
     let mut blobs = Vec::new();
     for region in &mut *regions {
-        let result = std::mem::take(&mut region.table).pack(true);
+        let Some(result) = region.table.take().map(|table| table.pack(true)) else {
+            continue;
+        };
         let state_blobs = result.iter().flat_map(PackedAccounts::list_state_blobs);
         blobs.extend((state_blobs.filter(|blob| blob.get_resident().is_some())).cloned());
         region.result = Some(result.map(Arc::new));
     }
-    if let Err(error) = store.write_blobs(&blobs) {
+    if let Some(Err(error)) = store.map(|store| store.write_blobs(&blobs)) {
         tracing::warn!(%error, "idle accounts were not written, and stay in memory");
         regions.iter_mut().for_each(|region| region.result = None);
     }

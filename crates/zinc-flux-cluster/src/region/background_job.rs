@@ -1,7 +1,9 @@
 //! The work that a node leaves to a thread without its lock.
 
+use std::sync::Arc;
+
 use zinc_flux_blob::BlobError;
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{AccountTable, PackedAccounts, RegionId};
 
 use super::account_jobs::{AccountJob, AccountJobs};
 use super::apply_jobs::ApplyJob;
@@ -36,25 +38,35 @@ pub(super) enum JobKind {
 }
 
 impl AccountJobs {
-    /// Removes the next job of a remote host, whose writers only load and free accounts.
+    /// Removes the next job of a remote host that loads or frees accounts.
     pub(crate) fn poll_background_job(&mut self) -> Option<BackgroundJob> {
         let job = RegionJob(JobKind::Account(self.poll_job()?));
         Some(BackgroundJob(JobOwner::Region(job)))
     }
 }
 
+/// What a remote host's job has done with the accounts of each region.
+pub(crate) enum HostJobResult {
+    Loaded(Vec<(RegionId, Result<(), BlobError>)>),
+    Packed(Vec<(RegionId, Arc<PackedAccounts>)>),
+}
+
 impl RegionJob {
-    /// Completes such a job, and returns the result of each of its loads.
-    pub(crate) fn finish_loads(self) -> Vec<(RegionId, Result<(), BlobError>)> {
+    /// Completes a job of a remote host.
+    pub(crate) fn finish_host_job(self) -> HostJobResult {
         let JobKind::Account(mut job) = self.0 else {
-            return Vec::new();
+            unreachable!("only a node starts other jobs");
         };
         job.run();
         match job {
-            AccountJob::Load(loads) => {
-                Vec::from_iter(loads.into_iter().map(|load| (load.region, load.result)))
-            }
-            _ => Vec::new(),
+            AccountJob::Load(loads) => HostJobResult::Loaded(Vec::from_iter(
+                loads.into_iter().map(|load| (load.region, load.result)),
+            )),
+            AccountJob::Pack(regions, _) => HostJobResult::Packed(Vec::from_iter(
+                (regions.into_iter())
+                    .filter_map(|packed| Some((packed.region, packed.result?.ok()?))),
+            )),
+            _ => HostJobResult::Loaded(Vec::new()),
         }
     }
 }
@@ -74,6 +86,12 @@ pub enum JobClass {
 }
 
 impl BackgroundJob {
+    /// Returns the job that packs the `tables` of a remote host.
+    pub(crate) fn for_host_packing(tables: Vec<(RegionId, AccountTable)>) -> Self {
+        let job = AccountJob::for_packing(tables, None);
+        Self(JobOwner::Region(RegionJob(JobKind::Account(job))))
+    }
+
     /// Returns the threads on which the job belongs.
     pub fn get_class(&self) -> JobClass {
         match &self.0 {

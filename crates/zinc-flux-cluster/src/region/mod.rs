@@ -55,8 +55,8 @@ mod writes;
 
 pub(crate) use self::account_cache::AccountCache;
 pub(crate) use self::account_jobs::AccountJobs;
-pub(crate) use self::background_job::JobOwner;
 pub use self::background_job::{BackgroundJob, JobClass};
+pub(crate) use self::background_job::{HostJobResult, JobOwner};
 pub use self::history_scan::HistoryScan;
 pub(crate) use self::host::RegionHost;
 pub(crate) use self::retention::RetentionRequests;

@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_replication::NodeId;
+use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_replication::{LogId, NodeId};
 
+use super::HostConfig;
 use super::sessions::StorageSessions;
+use super::state_reads::{ReaderRoute, StateReader};
 use crate::admission::{CreditTable, SliceScheduler};
 use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, Now};
 use crate::event::{HostEvent, HostEventKind};
+use crate::message::host::Hello;
 use crate::message::view_pages::ViewUpdate;
-use crate::message::{ClusterView, RequestId};
+use crate::message::{ClusterView, HostDescriptor, HostId, RequestId};
 use crate::metrics::CoreMetrics;
 use crate::region::{AccountCache, AccountJobs, WriterResources};
 
@@ -22,6 +25,9 @@ pub(super) struct HostContext {
     pub now: Now,
     pub random: fastrand::Rng,
     pub sessions: StorageSessions,
+    /// What the host says about itself. Its `world_id` is the configured one, or else that of the first `Welcome`.
+    pub hello: Hello,
+    pub state_reader: Arc<dyn StateReader>,
     pub view: Arc<ClusterView>,
     /// The regions of `view` that have not been removed.
     pub world_regions: Arc<RegionSet>,
@@ -33,12 +39,13 @@ pub(super) struct HostContext {
     /// The unanswered requests of writers, each with its region and the node that it was sent to.
     pub writer_requests: BTreeMap<RequestId, (RegionId, NodeId)>,
     queue_credits: CreditTable,
-    account_cache: AccountCache,
+    pub account_cache: AccountCache,
     last_request_id: u64,
 }
 
 impl HostContext {
-    pub fn new(config: CoreConfig, now: Now) -> Self {
+    pub fn new(host_config: HostConfig, now: Now) -> Self {
+        let config = host_config.core;
         let mut sessions = StorageSessions::default();
         for (&node, address) in &config.seed_peers {
             sessions.set_address(node, address);
@@ -47,6 +54,21 @@ impl HostContext {
         Self {
             now,
             last_request_id: random.u64(..1 << 62),
+            hello: Hello {
+                max_format_version: RegionState::MAX_FORMAT_VERSION,
+                world_id: Some(config.world_id).filter(|id| id.0 != 0),
+                token: host_config.token,
+                descriptor: HostDescriptor {
+                    id: HostId(random.u64(..)),
+                    name: host_config.name,
+                    build: host_config.build_label,
+                    zone: host_config.zone,
+                    core_count: host_config.core_count.into(),
+                },
+                view_version: LogId::default(),
+                is_reader: false,
+            },
+            state_reader: host_config.state_reader,
             random,
             sessions,
             view: Arc::default(),
@@ -69,6 +91,17 @@ impl HostContext {
             monotonic: self.now.monotonic.max(now.monotonic),
             unix: now.unix,
         };
+    }
+
+    /// Returns how to read the states of a region whose leader is on `node`.
+    pub fn build_reader_route(&self, node: NodeId) -> ReaderRoute {
+        ReaderRoute {
+            hello: Hello {
+                is_reader: true,
+                ..self.hello.clone()
+            },
+            nodes: self.sessions.list_addresses(node),
+        }
     }
 
     pub fn allocate_request_id(&mut self) -> RequestId {

@@ -26,7 +26,7 @@ impl HostCore {
                 clock_rate,
                 ..
             } => {
-                (self.world_id, self.caller) = (Some(world_id), Some(caller));
+                (context.hello.world_id, self.caller) = (Some(world_id), Some(caller));
                 context.config.clock_rate = clock_rate;
                 if context.view.world.is_none() {
                     for (node, address) in seed_peers {

@@ -2,16 +2,22 @@
 //!
 //! Invariant: the state is either here or in one job, and has applied the records in the order of the log.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
 use bytes::Bytes;
 use zinc_flux_ledger::{LedgerConfig, LinkInbox, RegionId, RegionLeader, RegionState};
 use zinc_flux_replication::NodeId;
 
+use super::paging::{evict_followed_accounts, needs_eviction};
+use super::state_reads::RegionSource;
 use crate::config::CoreConfig;
 
 /// What a lease starts from.
 pub(super) struct InitialState {
     pub leader: Box<RegionLeader>,
     pub inbox: LinkInbox,
+    pub source: Arc<RegionSource>,
     pub cut_epoch: u64,
     pub pointer_version: u64,
 }
@@ -34,6 +40,7 @@ pub(super) struct Follower {
     pub is_suspect: bool,
     /// Whether `Prepared` has been sent.
     pub is_prepared: bool,
+    source: Arc<RegionSource>,
     stage: Stage,
     unapplied_records: Vec<(u64, Bytes)>,
 }
@@ -48,6 +55,10 @@ pub(crate) struct FollowJob {
     records: Vec<(u64, Bytes)>,
     /// The epoch of the lease for which it creates a leader, and that leader's settings.
     grant: Option<(u64, LedgerConfig)>,
+    source: Arc<RegionSource>,
+    packing_threshold_bytes: usize,
+    /// Whether it evicts idle accounts after the records.
+    evicts_accounts: bool,
     error: Option<String>,
 }
 
@@ -55,7 +66,8 @@ impl FollowJob {
     /// Returns whether the job takes too long to run under the host's lock.
     pub(super) fn is_large(&self, config: &CoreConfig) -> bool {
         let record_bytes: usize = self.records.iter().map(|(_, record)| record.len()).sum();
-        record_bytes >= config.min_snapshot_job_bytes
+        self.evicts_accounts
+            || record_bytes >= config.min_snapshot_job_bytes
             || match &self.stage {
                 Stage::Receiving(snapshot, _) => snapshot.len() >= config.min_snapshot_job_bytes,
                 Stage::Decoded(state) => {
@@ -69,7 +81,9 @@ impl FollowJob {
     /// Does the work, unless it is done.
     pub fn run(&mut self) {
         let stage = std::mem::replace(&mut self.stage, Stage::Lent);
-        match self.compute_stage(stage) {
+        // A record that merges two accounts reads a state, which fails before the grant.
+        let result = catch_unwind(AssertUnwindSafe(|| self.compute_stage(stage)));
+        match result.unwrap_or_else(|_| Err("applying a record has panicked".to_owned())) {
             Ok(stage) => self.stage = stage,
             Err(error) => self.error = Some(error),
         }
@@ -77,16 +91,22 @@ impl FollowJob {
 
     fn compute_stage(&mut self, stage: Stage) -> Result<Stage, String> {
         let mut state = match stage {
-            Stage::Receiving(snapshot, _) => Box::new(
-                RegionState::decode_snapshot(&snapshot).map_err(|error| error.to_string())?,
-            ),
+            Stage::Receiving(snapshot, _) => {
+                let result =
+                    RegionState::decode_host_snapshot(snapshot.into(), self.source.clone());
+                Box::new(result.map_err(|error| error.to_string())?)
+            }
             Stage::Decoded(state) => state,
             Stage::Lent | Stage::Granted(_) => return Ok(stage),
         };
         state.set_omits_cut_snapshots(true);
+        (state.get_account_pager()).set_packing_threshold(self.packing_threshold_bytes);
         for (index, record) in std::mem::take(&mut self.records) {
             (state.apply_record(index, &record))
                 .map_err(|error| format!("record {index} cannot be applied: {error}"))?;
+        }
+        if std::mem::take(&mut self.evicts_accounts) {
+            evict_followed_accounts(&mut state);
         }
         let Some((epoch, config)) = self.grant else {
             return Ok(Stage::Decoded(state));
@@ -102,6 +122,7 @@ impl FollowJob {
         Ok(Stage::Granted(Box::new(InitialState {
             leader: RegionLeader::new(&state, config).into(),
             inbox: LinkInbox::new(&state),
+            source: self.source.clone(),
             cut_epoch: state.get_epoch(),
             pointer_version: state.get_pointer_version(),
         })))
@@ -109,13 +130,20 @@ impl FollowJob {
 }
 
 impl Follower {
-    pub fn new(node: NodeId, follow_id: u64, term: u64, byte_count: u64, is_suspect: bool) -> Self {
+    pub fn new(
+        source: RegionSource,
+        (node, follow_id): (NodeId, u64),
+        term: u64,
+        byte_count: u64,
+        is_suspect: bool,
+    ) -> Self {
         Self {
             node,
             follow_id,
             term,
             is_suspect,
             is_prepared: false,
+            source: source.into(),
             stage: Stage::Receiving(Vec::new(), byte_count),
             unapplied_records: Vec::new(),
         }
@@ -141,6 +169,7 @@ impl Follower {
     /// Lends the state to a job, if it has work. With `grant`, the job creates the leader for that epoch.
     pub fn poll_job(
         &mut self,
+        config: &CoreConfig,
         region: RegionId,
         grant: Option<(u64, LedgerConfig)>,
     ) -> Option<FollowJob> {
@@ -149,7 +178,13 @@ impl Follower {
             Stage::Decoded(_) => grant.is_some() || !self.unapplied_records.is_empty(),
             Stage::Lent | Stage::Granted(_) => false,
         };
+        // An eviction would lengthen the pause of a grant.
+        let evicts_accounts = grant.is_none()
+            && matches!(&self.stage, Stage::Decoded(state) if needs_eviction(config, state));
         has_work.then(|| FollowJob {
+            source: self.source.clone(),
+            packing_threshold_bytes: config.min_packed_account_bytes,
+            evicts_accounts,
             region,
             origin: (self.node, self.follow_id),
             stage: std::mem::replace(&mut self.stage, Stage::Lent),

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use zinc_flux_ledger::{
-    HistoryContext, InputError, LinkInput, RegionId, RegionLeader, RegionPhase, SealedTick,
-    TickReport,
+    AccountTable, HistoryContext, InputError, LinkInput, RegionId, RegionLeader, RegionPhase,
+    SealedTick, TickReport,
 };
 use zinc_flux_replication::NodeId;
 
 use super::context::HostContext;
 use super::follower::InitialState;
 use super::lease_channel::{LeaseChannel, RemoteContext};
+use super::paging::LeasePager;
 use crate::event::{CommitId, CommitOutcome, HostEventKind};
 use crate::legacy::count_lossy_recoveries;
 use crate::message::host::{
@@ -31,6 +32,7 @@ const MIN_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct HeldLease {
     region: RegionId,
     pub channel: LeaseChannel,
+    pub pager: LeasePager,
     /// `None` once `Release` has been sent.
     writer: Option<RegionWriter>,
     /// Whether the writer appends a checkpoint and releases the lease, as soon as no tick is open.
@@ -48,6 +50,7 @@ impl HeldLease {
         state: InitialState,
     ) -> Self {
         let (now, region) = (context.now.monotonic, state.leader.get_id());
+        state.source.set_route(context.build_reader_route(leader.0));
         let history = HistoryContext {
             recovery_count: count_lossy_recoveries(leader.1.term),
             is_unreplicated: false,
@@ -69,6 +72,7 @@ impl HeldLease {
         Self {
             region,
             channel,
+            pager: LeasePager::new(state.source),
             writer: Some(writer),
             is_recalled: false,
             sent_status: WriterStatus::default(),
@@ -78,6 +82,11 @@ impl HeldLease {
 
     pub fn has_writer(&self) -> bool {
         self.writer.is_some()
+    }
+
+    /// See [`LeasePager::begin_packing`].
+    pub fn begin_packing(&mut self) -> Option<AccountTable> {
+        (self.pager).begin_packing(self.writer.as_mut()?, self.channel.last_sequence)
     }
 
     fn get_writer<'a>(
@@ -140,6 +149,7 @@ impl HeldLease {
         leader: (NodeId, LeaderSettings),
         next_sequence: u64,
     ) {
+        (self.pager.source).set_route(context.build_reader_route(leader.0));
         let has_records = self.channel.resume_lease(context, leader, next_sequence);
         self.sent_status = WriterStatus::default();
         let requests =
@@ -233,6 +243,7 @@ impl HeldLease {
         }
         (context.writer_requests).retain(|_, &mut (region, _)| region != self.region);
         writer.into_origins(context.get_writer_resources());
+        context.account_cache.forget_region(self.region);
         true
     }
 
@@ -301,6 +312,7 @@ impl HeldLease {
             .map(|time| time + stall_timeout);
         self.is_recalled |= stall_deadline.is_some_and(|time| time <= now);
         let is_recalled = self.is_recalled;
+        (self.pager).release_result(self.writer.as_mut()?, self.channel.get_committed_sequence());
         let (writer, mut remote) = self.get_writer(context)?;
         writer.advance(&mut remote, !is_recalled);
         if is_recalled && writer.append_checkpoint(&mut remote) {

@@ -42,7 +42,7 @@ pub(super) struct LeaseChannel {
     pub pointer_version: u64,
     /// For each unanswered write of this generation, whether an earlier copy may have been executed.
     writes: FxHashMap<RequestId, bool>,
-    last_sequence: u64,
+    pub last_sequence: u64,
     /// The uncommitted records, without their responses.
     records: VecDeque<Append>,
     record_bytes: usize,
@@ -82,6 +82,11 @@ impl LeaseChannel {
             value_summary: Bytes::new(),
             staged_tick: None,
         }
+    }
+
+    /// Returns the last record that is known to have committed, while the lease lasts.
+    pub fn get_committed_sequence(&self) -> u64 {
+        self.last_sequence - self.records.len() as u64
     }
 
     pub fn is_connected(&self) -> bool {
@@ -131,7 +136,7 @@ impl LeaseChannel {
                 value_summary: self.value_summary.clone(),
             },
         );
-        let first_sequence = self.last_sequence + 1 - self.records.len() as u64;
+        let first_sequence = self.get_committed_sequence() + 1;
         let has_records = (first_sequence..=self.last_sequence + 1).contains(&next_sequence);
         for record in &self.records {
             if has_records && record.sequence >= next_sequence {

@@ -8,18 +8,20 @@ mod dispatch;
 mod follower;
 mod lease;
 mod lease_channel;
+mod paging;
 mod region;
 mod region_set;
 mod requests;
 mod sessions;
 mod simulation;
+mod state_reads;
 mod ticks;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{RegionId, RegionState, WorldId};
+use zinc_flux_ledger::{RegionId, WorldId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use self::context::HostContext;
@@ -27,16 +29,16 @@ pub(crate) use self::follower::FollowJob;
 use self::region::HostCondition;
 use self::region_set::HostedRegions;
 use self::requests::HostRequests;
+pub use self::simulation::SimulatedStateReader;
+pub use self::state_reads::{StateQuery, StateReader};
 use crate::admission::SharedCredits;
 use crate::config::{CoreConfig, Now};
 use crate::error::{FatalError, PacketError};
 use crate::event::HostEvent;
 use crate::message::host::{Hello, HostMessage, decode_session_packet};
-use crate::message::{
-    ClusterView, HostDescriptor, HostId, Request, RequestId, RequestResult, get_group_id,
-};
+use crate::message::{ClusterView, HostId, Request, RequestId, RequestResult, get_group_id};
 use crate::metrics::CoreMetrics;
-use crate::region::{BackgroundJob, Checkouts, JobOwner};
+use crate::region::{BackgroundJob, Checkouts, HostJobResult, JobOwner};
 
 /// A host that shuts down keeps ticking a region for at most this long, until another host takes it.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,6 +61,8 @@ pub struct HostConfig {
     pub zone: Option<String>,
     /// The cores that the host has for ticks.
     pub core_count: f32,
+    /// Reads the states of the accounts that the host does not hold in memory.
+    pub state_reader: Arc<dyn StateReader>,
 }
 
 /// A whole remote host, without I/O.
@@ -67,11 +71,6 @@ pub struct HostConfig {
 /// deliver the packets of a session in order and exactly once, or report that the session has ended.
 pub struct HostCore {
     context: HostContext,
-    descriptor: HostDescriptor,
-    token: String,
-    max_format_version: u8,
-    /// The configured world, or else that of the first `Welcome`.
-    world_id: Option<WorldId>,
     caller: Option<String>,
     regions: HostedRegions,
     condition: HostCondition,
@@ -86,18 +85,8 @@ pub struct HostCore {
 impl HostCore {
     /// Starts a host, which dials its storage nodes in the first [`process`](Self::process).
     pub fn new(config: HostConfig, now: Now) -> Self {
-        let mut context = HostContext::new(config.core, now);
+        let context = HostContext::new(config, now);
         Self {
-            descriptor: HostDescriptor {
-                id: HostId(context.random.u64(..)),
-                name: config.name,
-                build: config.build_label,
-                zone: config.zone,
-                core_count: config.core_count.into(),
-            },
-            token: config.token,
-            max_format_version: RegionState::MAX_FORMAT_VERSION,
-            world_id: Some(context.config.world_id).filter(|id| id.0 != 0),
             caller: None,
             regions: HostedRegions::default(),
             condition: HostCondition::default(),
@@ -182,11 +171,8 @@ impl HostCore {
         }
         self.context.sessions.dial_nodes(now, || {
             HostMessage::Hello(Box::new(Hello {
-                max_format_version: self.max_format_version,
-                world_id: self.world_id,
-                token: self.token.clone(),
-                descriptor: self.descriptor.clone(),
                 view_version: self.context.view.version,
+                ..self.context.hello.clone()
             }))
         });
     }
@@ -254,6 +240,7 @@ impl HostCore {
         let job = self.condition.jobs.pop_front();
         (job.map(|job| BackgroundJob(JobOwner::Follow(job.into()))))
             .or_else(|| self.context.account_jobs.poll_background_job())
+            .or_else(|| self.poll_packing_job())
     }
 
     /// Uses the result of `job`, from [`poll_background_job`](Self::poll_background_job).
@@ -266,7 +253,11 @@ impl HostCore {
                 }
             }
             JobOwner::Region(job) => {
-                for (region, result) in job.finish_loads() {
+                let results = match job.finish_host_job() {
+                    HostJobResult::Loaded(results) => results,
+                    HostJobResult::Packed(results) => return self.finish_packing(results),
+                };
+                for (region, result) in results {
                     let lease =
                         (self.regions.mark_dirty(region)).and_then(|hosted| hosted.lease.as_mut());
                     if let (Some(lease), Err(error)) = (lease, result) {
@@ -324,7 +315,7 @@ impl HostCore {
 
     /// Returns the ID of this process.
     pub fn get_host_id(&self) -> HostId {
-        self.descriptor.id
+        self.context.hello.descriptor.id
     }
 
     /// Returns whether a storage node has accepted a session that is still open.
@@ -334,7 +325,7 @@ impl HostCore {
 
     /// Returns the world, once it is configured or a storage node has named it.
     pub fn get_world_id(&self) -> Option<WorldId> {
-        self.world_id
+        self.context.hello.world_id
     }
 
     /// Returns the name of the host's token, once a storage node has accepted it.
@@ -380,7 +371,10 @@ impl HostCore {
             .regions
             .iter()
             .filter_map(|(_, hosted)| hosted.lease.as_ref());
+        let (decoded_bytes, _) = self.context.account_cache.measure_memory();
         CoreMetrics {
+            evicted_account_count: self.context.account_cache.evicted_account_count,
+            decoded_account_bytes: decoded_bytes as u64,
             loaded_account_count: self.context.account_jobs.loaded_state_count,
             replica_count: self.regions.iter().len() as u32,
             leader_count: leases.filter(|lease| lease.has_writer()).count() as u32,

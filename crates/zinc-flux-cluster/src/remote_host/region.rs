@@ -12,6 +12,7 @@ use zinc_flux_replication::NodeId;
 use super::context::HostContext;
 use super::follower::{FollowJob, Follower};
 use super::lease::HeldLease;
+use super::state_reads::RegionSource;
 use crate::message::host::{
     FollowMessage, HolderMessage, HostMessage, LeaderMessage, LeaderSettings, OfferRank,
     RegionOffer,
@@ -100,7 +101,14 @@ impl HostedRegion {
                 _,
             ) if followed_term <= term => {
                 self.drop_follower(context);
-                self.follower = Some(Follower::new(node, follow_id, term, byte_count, is_suspect));
+                let source = RegionSource::new(self.region, context.state_reader.clone());
+                self.follower = Some(Follower::new(
+                    source,
+                    (node, follow_id),
+                    term,
+                    byte_count,
+                    is_suspect,
+                ));
             }
             (FollowMessage::SnapshotPart(part), Some(follower)) => {
                 if let Some(byte_count) = follower.add_snapshot_part(&part) {
@@ -261,7 +269,11 @@ impl HostedRegion {
         let now = context.now.monotonic;
         let grant =
             (self.grant.as_ref()).map(|grant| (grant.epoch, build_ledger_config(&context.config)));
-        match self.follower.as_mut()?.poll_job(self.region, grant) {
+        match self
+            .follower
+            .as_mut()?
+            .poll_job(&context.config, self.region, grant)
+        {
             Some(job) if job.is_large(&context.config) => condition.jobs.push_back(job),
             Some(job) => self.finish_job(context, job),
             None => {}

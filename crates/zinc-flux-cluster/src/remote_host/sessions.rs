@@ -71,6 +71,15 @@ impl StorageSessions {
         address.clone_into(&mut session.address);
     }
 
+    /// Returns each storage node with its address, beginning with `first_node`.
+    pub fn list_addresses(&self, first_node: NodeId) -> Vec<(NodeId, String)> {
+        let sessions = self.sessions.iter();
+        let mut nodes =
+            Vec::from_iter(sessions.map(|(&node, session)| (node, session.address.clone())));
+        nodes.sort_by_key(|&(node, _)| (node != first_node, !self.is_open(node)));
+        nodes
+    }
+
     pub fn get_address(&self, node: NodeId) -> Option<&str> {
         Some(&self.sessions.get(&node)?.address)
     }

@@ -1,11 +1,12 @@
 //! Drives remote hosts in the virtual time of a [`TestCluster`], whose nodes have the storage role.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use zinc_flux_cluster::{
     CommitId, CommitOutcome, CoreConfig, HostConfig, HostCore, HostEvent, HostEventKind, NodeId,
-    NodeRole, Now, SessionId, SessionOutput, hash_secret,
+    NodeRole, Now, SessionId, SessionOutput, SimulatedStateReader, hash_secret,
 };
 use zinc_flux_ledger::{RegionId, WorldId};
 
@@ -67,6 +68,9 @@ pub struct RegionTrace {
 pub struct Fleet {
     pub hosts: Vec<TestHost>,
     pub traces: BTreeMap<RegionId, RegionTrace>,
+    /// The budget of later hosts, instead of the default.
+    pub account_cache_bytes: Option<u64>,
+    pub state_reader: Arc<SimulatedStateReader>,
 }
 
 pub fn configure_storage_node(config: &mut CoreConfig) {
@@ -158,6 +162,9 @@ impl TestCluster {
         core.seed_peers = (0..self.nodes.len().min(3) as u32)
             .map(|seed| (NodeId(seed), format!("node-{seed}")))
             .collect();
+        if let Some(byte_count) = self.fleet.account_cache_bytes {
+            core.tuning.account_cache_bytes = byte_count;
+        }
         let config = HostConfig {
             core,
             token: token.to_owned(),
@@ -165,6 +172,7 @@ impl TestCluster {
             build_label: build_label.to_owned(),
             zone: None,
             core_count: 4.0,
+            state_reader: self.fleet.state_reader.clone(),
         };
         self.fleet.hosts.push(TestHost {
             core: Some(HostCore::new(config, self.get_now())),

@@ -178,7 +178,10 @@ impl TestCluster {
     }
 
     pub fn poll_host_output(&mut self, node: u32) -> Option<(SessionId, SessionOutput)> {
-        (self.nodes[node as usize].process.as_mut()?.core).poll_host_output()
+        let core = &mut self.nodes[node as usize].process.as_mut()?.core;
+        let output = core.poll_host_output()?;
+        self.fleet.state_reader.observe_node(core);
+        Some(output)
     }
 
     pub fn add_node(&mut self) -> u32 {

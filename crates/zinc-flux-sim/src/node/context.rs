@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
-use zinc_flux_cluster::{Now, Request, RequestResult};
+use zinc_flux_cluster::{Now, Request, RequestResult, SimulatedStateReader};
 use zinc_flux_replication::{LogId, NodeId};
 use zinc_flux_storage::{FORMAT_VERSION, MAX_FORMAT_VERSION};
 use zinc_flux_workload::file::Deployment;
@@ -93,6 +93,8 @@ pub(crate) struct NodeContext {
     pub rng: Rng,
     pub outputs: Outputs,
     pub coverage: Coverage,
+    /// All nodes share it. It changes only between time windows.
+    pub state_reader: Arc<SimulatedStateReader>,
     /// The latest format of the installed release.
     pub max_format_version: u8,
     /// Covers the time and contents of every sent packet.
@@ -103,12 +105,13 @@ pub(crate) struct NodeContext {
 }
 
 impl NodeContext {
-    pub fn new(index: u32, plan: &Plan, rng: Rng) -> Self {
+    pub fn new(index: u32, plan: &Plan, rng: Rng, state_reader: Arc<SimulatedStateReader>) -> Self {
         Self {
             index,
             id: (plan.workload.deployment.find_node_id(index)).unwrap_or(NodeId(u32::MAX)),
             time: Duration::ZERO,
             rng,
+            state_reader,
             outputs: Outputs::default(),
             coverage: Coverage::default(),
             max_format_version: MAX_FORMAT_VERSION,

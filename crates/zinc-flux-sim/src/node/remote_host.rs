@@ -49,6 +49,7 @@ impl RemoteHost {
             name: format!("host-{}", context.index),
             build_label: "simulated".to_owned(),
             core_count: 1.0,
+            state_reader: context.state_reader.clone(),
         };
         let mut core = HostCore::new(config, context.read_clocks(environment));
         core.set_max_format_version(NEXT_FORMAT_VERSION);

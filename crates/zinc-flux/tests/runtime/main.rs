@@ -4,6 +4,7 @@ mod certificates;
 mod configuration;
 mod creation;
 mod failures;
+mod host_accounts;
 mod host_loop;
 mod http;
 mod remote_hosts;

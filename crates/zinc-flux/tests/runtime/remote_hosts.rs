@@ -11,15 +11,15 @@ use zinc_flux::*;
 use crate::failures::{is_ready, mine_in_each_region};
 use crate::support::*;
 
-struct Storage {
-    nodes: Vec<Node>,
+pub struct Storage {
+    pub nodes: Vec<Node>,
     configs: Vec<NodeConfig>,
-    host_config: HostConfig,
+    pub host_config: HostConfig,
     _directory: TempDir,
 }
 
 impl Storage {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let layout = ClusterLayout::for_loopback(3).unwrap();
         let configs =

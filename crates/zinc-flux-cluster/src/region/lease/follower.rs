@@ -61,7 +61,7 @@ impl Follower {
     ) -> Self {
         let (region, snapshot) = (state.get_id(), PackedSnapshot::default());
         let snapshot_use = SnapshotUse::Host(region, snapshot.clone());
-        jobs.start_job(context, state.capture_snapshot(), snapshot_use);
+        jobs.start_job(context, state.capture_host_snapshot(), snapshot_use);
         let mut follower = Self {
             region,
             term,

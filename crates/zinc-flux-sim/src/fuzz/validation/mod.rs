@@ -142,7 +142,7 @@ impl HostedWorld {
         let index = [0, 0, 1, 1, 2][self.random.usize(..5)];
         let unix_time_ms = UNIX_TIME_MS + self.now.as_millis() as u64;
         (self.regions[index].get_leader()).set_time(self.now, unix_time_ms);
-        match self.random.u8(..110) {
+        match self.random.u8(..111) {
             0..14 => self.run_tick(index, script::run_physics),
             14..16 => {
                 let region = &mut self.regions[index];
@@ -163,7 +163,7 @@ impl HostedWorld {
             }
             88..94 => self.exchange_deliveries(index),
             94 | 95 => self.begin_cut(index),
-            96 => self.update_configuration(index),
+            96 | 108 => self.update_configuration(index),
             97 => self.replace_host(index),
             98..101 => self.regions[index].evict_stored_accounts(),
             101..108 => {
@@ -381,6 +381,12 @@ impl HostedWorld {
         let tick_rate = TickRate::from_hz([7.0, 60.0][self.random.usize(..2)]);
         let leader = region.get_leader();
         (leader.update_registry(&registry, revision)).expect("the registry extends the region's");
+        if self.random.bool() {
+            leader.append_history_action(HistoryAction::Record(RetentionLimits {
+                segment_bytes: 256,
+                ..RetentionLimits::HISTORY
+            }));
+        }
         leader.set_tick_rate(tick_rate.expect("the rate is in range"));
     }
 

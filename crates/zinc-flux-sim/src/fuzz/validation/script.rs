@@ -128,10 +128,12 @@ pub(super) fn draw_batch(accounts: &AccountTable, random: &mut Rng) -> CommandBa
 pub(super) fn draw_command(accounts: &AccountTable, random: &mut Rng) -> Command {
     let key = draw_key(random);
     let operations = (0..random.usize(1..3)).map(|_| draw_operation(accounts, random));
+    let mut operations = Vec::from_iter(operations);
+    operations.extend((random.u8(..4) == 0).then(|| Operation::Memo("gift".to_owned())));
     Command {
         key,
         caller: "test".to_owned(),
-        operations: operations.collect(),
+        operations,
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! Invariant: a session delivers its packets in order and without gaps, or closes. Each session that its
 //! owner did not close is reported as closed exactly once. Until a storage node has answered, the host can
-//! make it hold only one small packet. No method blocks.
+//! make it hold only one small packet. No method of the table blocks.
 
 mod dialer;
 mod queue;
+mod state_reader;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use zinc_flux_replication::{MAX_PACKET_BYTES, NodeId};
 
 pub(crate) use self::dialer::{DialFailure, Dialer};
 use self::queue::{RETRANSMISSION_DELAY, SessionQueue};
+pub(crate) use self::state_reader::SessionStateReader;
 use super::READ_BUFFER_BYTES;
 use super::connection::{Connection, Phase};
 use super::error::ConnectionError;
