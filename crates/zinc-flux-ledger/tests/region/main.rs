@@ -17,6 +17,7 @@ mod harness;
 mod history;
 mod keys;
 mod lanes;
+mod leases;
 mod link_bounds;
 mod links;
 mod migration;
