@@ -34,6 +34,7 @@ pub(crate) fn scan_live_cells(
     Ok(CellBlocks {
         tick: leader.get_tick(),
         origin: writer_id.into(),
+        feed_sequence: 0,
         cell_count,
         ranges,
         runs: runs.into(),
@@ -64,6 +65,7 @@ pub(crate) fn scan_committed_cells(
     CellBlocks {
         tick: state.get_tick(),
         origin: state.get_applied_index(),
+        feed_sequence: state.get_command_count(),
         cell_count,
         ranges,
         runs: runs.into(),

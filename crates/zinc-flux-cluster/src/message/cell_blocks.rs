@@ -27,6 +27,8 @@ pub struct CellBlocks {
     pub tick: u64,
     /// For live values, a random number that identifies the writer. For committed ones, their log index.
     pub origin: u64,
+    /// For committed values, the sequence number of the last command that they include.
+    pub feed_sequence: u64,
     /// The number of the region's cells.
     pub cell_count: u32,
     /// The scanned blocks.

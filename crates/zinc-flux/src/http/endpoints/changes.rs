@@ -1,10 +1,12 @@
 //! The command feed and the stream of committed changes.
 //!
 //! Invariant: a stream asks the leader for the next change set only when its connection can take
-//! it, so a slow reader gets coalesced changes and nothing is queued for it.
+//! it, so a slow reader gets coalesced changes and nothing is queued for it. A line's cells include
+//! exactly the commands up to its `last_sequence`.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -19,7 +21,8 @@ use zinc_flux_api::{
     AccountKey, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, SkippedRange,
 };
 use zinc_flux_cluster::{
-    self as cluster, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT, RegionRequest, RegionResponse,
+    self as cluster, CellBlocks, CellMirror, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT,
+    RegionRequest, RegionResponse,
 };
 use zinc_flux_ledger::{self as ledger, CommandOutcome, QuantityId};
 
@@ -123,14 +126,16 @@ impl ChangeReader {
     /// Returns the text before the cells, the cells, which readers may share, and the rest.
     async fn read_line(&mut self) -> ApiResult<[Bytes; 3]> {
         self.session.renew_read_access()?;
-        let request = RegionRequest::ReadChanges {
-            cursor: self.cursor,
-            quantities: Some(Vec::new()),
+        let mut changes = self.read_commands().await?;
+        let cells = match self.wait_for_cells(changes.cursor.log_index).await? {
+            Some((id, mirror)) => {
+                self.align_commands(&mut changes, mirror.get_scan()).await?;
+                self.encode_cells(id, mirror, &mut changes.is_snapshot)
+                    .await?
+            }
+            None => Bytes::from_static(NO_CELLS),
         };
-        let response = self.session.call_region(self.region, request).await?;
-        expect_response!(RegionResponse::Changes(mut changes) = response);
         self.cursor = Some(changes.cursor);
-        let cells = self.read_cells(&mut changes).await?;
         let arrived_accounts = changes.arrived_accounts.iter();
         let changes = ChangeSet {
             cursor: format_cursor(changes.cursor, self.cell_position),
@@ -156,31 +161,72 @@ impl ChangeReader {
         ])
     }
 
-    /// Returns the changed cells as of `changes` or later, and adjusts its `tick` and `is_snapshot`.
-    async fn read_cells(&mut self, changes: &mut cluster::ChangeSet) -> ApiResult<Bytes> {
-        let Some(member) = &mut self.member else {
-            return Ok(Bytes::from_static(NO_CELLS));
+    async fn read_commands(&self) -> ApiResult<Box<cluster::ChangeSet>> {
+        let request = RegionRequest::ReadChanges {
+            cursor: self.cursor,
+            quantities: Some(Vec::new()),
         };
-        let (start_time, log_index) = (Instant::now(), changes.cursor.log_index);
+        let response = self.session.call_region(self.region, request).await?;
+        expect_response!(RegionResponse::Changes(changes) = response);
+        Ok(changes)
+    }
+
+    /// Returns the mirror's ID, and its cells at `log_index` or later.
+    async fn wait_for_cells(
+        &mut self,
+        log_index: u64,
+    ) -> ApiResult<Option<(u64, Arc<CellMirror>)>> {
+        let (Some(member), start_time) = (&mut self.member, Instant::now()) else {
+            return Ok(None);
+        };
         let sample = member.wait_for_sample(|sample| {
             sample.start_time > start_time
                 || (sample.result.as_ref())
                     .is_ok_and(|mirror| mirror.get_scan().origin >= log_index)
         });
-        let mirror = match &sample.await.result {
+        match sample.await.result.clone() {
             // Its heir sends the remaining commands.
-            Err(error) if error.0.code == "region_removed" => {
-                return Ok(Bytes::from_static(NO_CELLS));
+            Err(error) if error.0.code == "region_removed" => Ok(None),
+            result => Ok(Some((member.get_mirror_id(), result?))),
+        }
+    }
+
+    /// Makes `changes` end with the last command that the later `scan` includes, unless its page is full.
+    async fn align_commands(
+        &self,
+        changes: &mut cluster::ChangeSet,
+        scan: &CellBlocks,
+    ) -> ApiResult<()> {
+        let end = scan.feed_sequence;
+        let has_every_command = changes.cursor.feed_sequence == changes.commands.last_sequence;
+        if self.cursor.is_none() {
+            changes.cursor.feed_sequence = end;
+        } else if has_every_command && changes.cursor.feed_sequence < end {
+            *changes = *self.read_commands().await?;
+            // Otherwise the next read would wait, although the region is ahead of `scan`. Each arrival is
+            // a command, so none is reported twice.
+            if changes.commands.last_sequence == end {
+                changes.cursor.log_index = changes.cursor.log_index.min(scan.origin);
             }
-            result => result.clone()?,
-        };
-        let id = member.get_mirror_id();
-        let base_version = (self.cell_position.replace((id, mirror.get_version())))
-            .filter(|&position| {
-                position.0 == id && position.1 <= mirror.get_version() && !changes.is_snapshot
-            })
+        }
+        (changes.commands.entries).retain(|entry| entry.sequence <= end);
+        changes.cursor.feed_sequence = changes.cursor.feed_sequence.min(end);
+        (changes.commands.last_sequence, changes.tick) = (end, scan.tick);
+        Ok(())
+    }
+
+    /// Returns the changed cells. It returns all if `is_snapshot` is set, and sets it if it must.
+    async fn encode_cells(
+        &mut self,
+        id: u64,
+        mirror: Arc<CellMirror>,
+        is_snapshot: &mut bool,
+    ) -> ApiResult<Bytes> {
+        let version = mirror.get_version();
+        let base_version = (self.cell_position.replace((id, version)))
+            .filter(|&position| position.0 == id && position.1 <= version && !*is_snapshot)
             .map(|(_, version)| version);
-        (changes.tick, changes.is_snapshot) = (mirror.get_scan().tick, base_version.is_none());
+        *is_snapshot = base_version.is_none();
         if let Some(range) = mirror.get_scan().ranges.last() {
             (self
                 .session

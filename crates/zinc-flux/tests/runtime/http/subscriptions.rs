@@ -259,3 +259,35 @@ async fn a_resumed_change_stream_has_every_changed_cell() {
         assert_eq!(changes.commands.entries.len(), 1);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cells_of_a_change_line_include_exactly_its_commands() {
+    let cluster = HttpCluster::start(3);
+    let mut stream = cluster.client.stream_changes(0, ChangeQuery::default());
+    let check_lines = async {
+        let (mut sequence, mut value) = (None, 0);
+        for _ in 0..30 {
+            let changes = stream.read_change_set().await.unwrap();
+            let sequence = sequence.get_or_insert(changes.commands.last_sequence);
+            for entry in &changes.commands.entries {
+                *sequence += 1;
+                assert_eq!(entry.sequence, *sequence);
+            }
+            let mut cells = changes.cells.into_values().flatten();
+            value = cells
+                .find(|cell| cell.0 == 1)
+                .map_or(value, |cell| cell.1.0);
+            assert_eq!(changes.commands.last_sequence, *sequence);
+            assert_eq!(value, INITIAL_CELL_UNITS - *sequence);
+        }
+    };
+    let send_commands = async {
+        loop {
+            cluster.mine_ore(1).await;
+        }
+    };
+    tokio::select! {
+        () = check_lines => {}
+        () = send_commands => {}
+    }
+}
