@@ -86,6 +86,11 @@ fn accepted_stream_messages_round_trip() {
 }
 
 #[test]
+fn subscribers_decode_the_exact_values() {
+    check_target(fuzz::fuzz_subscription);
+}
+
+#[test]
 fn reconciled_logs_give_valid_states() {
     check_target(fuzz::fuzz_salvage);
 }

@@ -10,6 +10,7 @@ mod salvage;
 mod samples;
 mod sessions;
 mod stream;
+mod subscription;
 mod validation;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use salvage::fuzz_salvage;
 use samples::{BLOB_SAMPLES, LEDGER_SAMPLES, LOG_SAMPLE};
 pub use sessions::fuzz_session;
 pub use stream::fuzz_stream;
+pub use subscription::fuzz_subscription;
 pub use validation::{RecordSample, fuzz_host_record, run_hosted_world};
 
 /// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
