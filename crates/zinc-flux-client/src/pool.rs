@@ -21,6 +21,8 @@ use crate::transport::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, Transport, create_tra
 
 /// A connection with unanswered commands is pinged after this much silence.
 pub(super) const MIN_SILENCE: Duration = Duration::from_millis(100);
+/// A node that is short of CPU answers a ping within this time.
+const MAX_PING_DELAY: Duration = Duration::from_millis(400);
 /// A failed node is probed at most this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Further regions share the overflow streams of a node.
@@ -234,11 +236,12 @@ impl Pool {
         true
     }
 
-    /// Returns whether the node at `url` has left a ping unanswered for [`MIN_SILENCE`] until `time`.
+    /// Returns whether the node at `url` has left a ping unanswered for [`MAX_PING_DELAY`] until `time`.
     pub fn is_ping_overdue(&self, time: Instant, url: &NodeUrl) -> bool {
         let stream = self.stream_ids.get(url).map(|id| &self.streams[id]);
-        stream
-            .is_none_or(|stream| stream.is_pinged && time - stream.activity_time >= 2 * MIN_SILENCE)
+        stream.is_none_or(|stream| {
+            stream.is_pinged && time - stream.activity_time >= MIN_SILENCE + MAX_PING_DELAY
+        })
     }
 
     /// Pings the silent streams, reports the dead ones as closed, and drops the idle ones.

@@ -23,9 +23,8 @@ use crate::cell_mirror::scans::scan_committed_cells;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{
-    AnyRegionRequest, CellSample, ChangeCursor, ChangeSet, ControlError, MAX_BATCH_ACCOUNT_COUNT,
-    MAX_FEED_PAGE_ENTRY_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
-    TraceRequest,
+    AnyRegionRequest, CellSample, ChangeCursor, ChangeSet, ControlError, MAX_FEED_PAGE_ENTRY_COUNT,
+    RegionPeerRequest, RegionRequest, RegionResponse, RequestError, TraceRequest,
 };
 use crate::request::ReplyTo;
 
@@ -154,11 +153,7 @@ fn evaluate_read(
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
             return Ok(RegionResponse::KnownAccounts(
-                state.list_known_accounts(
-                    request.first_account,
-                    MAX_BATCH_ACCOUNT_COUNT,
-                    |account| request.includes_account(account),
-                ),
+                request.read_page(state),
                 state.get_marker(),
             ));
         }

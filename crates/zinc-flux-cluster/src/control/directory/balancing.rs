@@ -21,9 +21,9 @@ use move_budget::MoveBudget;
 /// Packing and balancing may move one region in this many, or the minimum, per minute.
 const REGIONS_PER_MOVE: usize = 5;
 const MIN_MOVE_COUNT: usize = 16;
-/// The same for the active regions that leave slow nodes. In a cluster that is short of CPU, each new
+/// The same for moves off slow nodes, by the number of fast regions. In a cluster that is short of CPU, each new
 /// leader would be slow next.
-const ACTIVE_REGIONS_PER_EVACUATION: usize = 2;
+const FAST_REGIONS_PER_EVACUATION: usize = 2;
 const MIN_EVACUATION_COUNT: usize = 128;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
@@ -151,7 +151,7 @@ impl Balancer {
     ) {
         let may_copy = !self.is_paused_for_download;
         let budget = &mut self.evacuation_budget;
-        let capacity = planner.count_active_regions() / ACTIVE_REGIONS_PER_EVACUATION;
+        let capacity = planner.count_fast_regions() / FAST_REGIONS_PER_EVACUATION;
         budget.refill(observations.now, capacity.max(MIN_EVACUATION_COUNT));
         let change_count = planner.get_changes().len();
         for group in

@@ -28,10 +28,9 @@ impl Planner<'_> {
         self.is_fast(region) || self.region_loads[region].command_load >= MIN_COMMAND_LOAD
     }
 
-    /// Returns the number of regions that would leave a slow node.
-    pub fn count_active_regions(&self) -> usize {
+    pub fn count_fast_regions(&self) -> usize {
         (0..self.regions.len())
-            .filter(|&region| self.is_active(region))
+            .filter(|&region| self.is_fast(region))
             .count()
     }
 
