@@ -30,7 +30,7 @@ The validator also builds the frames' contents, and storage builds delivery rece
 | A marker that retains state finds every cell in range | A backup that cannot be restored |
 | Feed entries decode and continue the sequence | A feed that hides later commands |
 | `state_bytes` of an entry write is exact | Replicas with the state on disk count another size |
-| A cancellation holds no assets | See below |
+| A cancellation holds no assets; a delivery continues only one of its own command | See below |
 | Only the events of ticks and writes; halos decode | A false topology step or lease; a neighbor that drops every frame |
 
 It accepts wrong physics: another amount, cell, account, key, value, bound, tick rate or clock reading, and a wrong acknowledgement of the account history. It also takes
@@ -41,12 +41,14 @@ halos and the responses to commands on trust.
 `tests/record_validation.rs` of the simulator crate runs three hosted regions with every kind of entry, lost frames and inputs, rollbacks, and
 replaced hosts and storage leaders. It flips one bit of one record. If that is accepted, the run continues, and must drain and balance.
 
+Flipping every bit of the records of 15 runs gave 781,232 errors, of which 384,292 were accepted, and none of those failed. Other runs found the first wrong guess below.
+
 The ledger benchmark's `hosted` shape has the cost, which `docs/performance.md` states.
 
 ## Wrong guesses
 
 - **I expected only the host's own successors to be at risk.** One bit turns a settlement into a cancellation, which holds assets and balances. The *receiver's* correct
-  leader then discards them and writes a record that no replica applies.
+  leader then discards them and writes a record that no replica applies. Likewise, one bit joins a delivery to an applied one, which the receiver then applies again.
 - **A resumed lease can halt a link.** The new storage leader commits resent credits that its own session never received. The neighbor then releases those parcels, and its
   next full frame no longer matches the session's digest. A session now restarts from the committed counters when they pass it.
 - **A new leader's repair moved at most 2^63 units.** A wrong top bit needs more, so it repeats until the total is placed. That was simpler than a bound on every logged write.

@@ -13,6 +13,9 @@ use crate::{
     AccountId, CommandOutcome, FeedEntry, FlatOperation, Location, Message, Operation, RegionId,
 };
 
+/// The regions to which the effects of one entry have sent deliveries.
+type Receivers = SmallVec<[RegionId; 4]>;
+
 /// A write of one entry's effects to the state of an account.
 struct EntryWrite {
     account: AccountId,
@@ -99,6 +102,7 @@ impl RecordCheck<'_> {
     ) -> Result<(), ValidationError> {
         self.is_deferrable = false;
         let (mut reader, mut writes) = (Reader::new(effects), EntryWrites::default());
+        let mut receivers = Receivers::new();
         while !reader.is_empty() {
             match reader.read_value()? {
                 Effect::Balance(write) => {
@@ -107,11 +111,17 @@ impl RecordCheck<'_> {
                     }
                 }
                 Effect::ReasonTotal { reason, .. } => self.check_reason(&reason)?,
-                Effect::SendAccount { to_region, .. } => self.check_receiver(to_region)?,
+                Effect::SendAccount {
+                    to_region,
+                    is_continuation,
+                    ..
+                } => self.check_delivery(to_region, is_continuation, &mut receivers)?,
                 Effect::SendMessage {
-                    to_region, message, ..
+                    to_region,
+                    message,
+                    is_continuation,
                 } => {
-                    self.check_receiver(to_region)?;
+                    self.check_delivery(to_region, is_continuation, &mut receivers)?;
                     check_message(&message)?;
                 }
                 Effect::HoldMessage(message) => check_message(&message)?,
@@ -187,8 +197,20 @@ impl RecordCheck<'_> {
         Ok(())
     }
 
-    /// A delivery to an ID that no region has had would stay in the outbox forever.
-    fn check_receiver(&self, region: RegionId) -> Result<(), ValidationError> {
+    /// A delivery to an ID that no region has had would stay in the outbox forever. One that continues
+    /// another command's would make the receiver apply that one again.
+    fn check_delivery(
+        &self,
+        region: RegionId,
+        is_continuation: bool,
+        receivers: &mut Receivers,
+    ) -> Result<(), ValidationError> {
+        let has_predecessor = receivers.contains(&region);
+        check_entry(
+            has_predecessor || !is_continuation,
+            "a delivery that continues none",
+        )?;
+        receivers.extend((!has_predecessor).then_some(region));
         let is_known = self
             .values
             .0
