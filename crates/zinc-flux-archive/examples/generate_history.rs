@@ -48,6 +48,7 @@ async fn main() -> Result<()> {
     );
     let (interval_ms, batch_size) = (BATCH_INTERVAL.as_millis() as u64, entry_count / batch_count);
     let start_time_ms = get_unix_time_ms() - batch_count * interval_ms;
+    let mut balances = vec![1_000_000; account_count as usize];
     for batch_index in 0..batch_count {
         let (first_sequence, memos) = (
             builder.get_sequence(0) + 1,
@@ -56,16 +57,20 @@ async fn main() -> Result<()> {
         let entries = Vec::from_iter((0..batch_size).map(|index| {
             let unix_time_ms =
                 start_time_ms + batch_index * interval_ms + index * interval_ms / batch_size;
+            let (account, amount) = (rng.u64(..account_count), rng.u64(1..1000));
+            let balance = &mut balances[account as usize];
+            let amount = amount.min(*balance);
+            *balance -= amount;
             HistoryEntry {
                 sequence: first_sequence + index,
                 version: first_sequence + index,
                 unix_time_ms,
                 tick: unix_time_ms / 16,
-                account: AccountId(rng.u64(..account_count)),
+                account: AccountId(account),
                 cause: HistoryCause::TransferSent,
                 quantity: Some(QuantityId(0)),
-                amount: -rng.i128(1..1000),
-                balance: rng.u64(..1_000_000),
+                amount: -i128::from(amount),
+                balance: *balance,
                 counterparty: Counterparty::Account(AccountId(rng.u64(..account_count))),
                 key: Some(CommandKey::new(unix_time_ms, rng.u128(..))),
                 caller: "gateway",

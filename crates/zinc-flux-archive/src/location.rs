@@ -22,6 +22,11 @@ use url::Url;
 const REQUEST_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const CONCURRENT_DELETION_COUNT: usize = 8;
 
+/// A failure of the store. It has no `source`, because the message includes every cause.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct StoreError(object_store::Error);
+
 /// The root of an archive. Clones share their connections.
 #[derive(Clone)]
 pub struct Location {
@@ -85,11 +90,16 @@ impl Location {
     }
 
     pub(crate) async fn read_object(&self, path: &str) -> Result<Bytes> {
-        Ok(self.store.get(&path.into()).await?.bytes().await?)
+        let object = self.store.get(&path.into()).await.map_err(StoreError)?;
+        Ok(object.bytes().await.map_err(StoreError)?)
     }
 
     pub(crate) async fn read_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let bytes = self.store.get_range(&path.into(), range.clone()).await?;
+        let bytes = self
+            .store
+            .get_range(&path.into(), range.clone())
+            .await
+            .map_err(StoreError)?;
         ensure!(
             bytes.len() as u64 == range.end - range.start,
             "{path} ends within range {range:?}"
@@ -98,7 +108,10 @@ impl Location {
     }
 
     pub(crate) async fn write_object(&self, path: &str, contents: Bytes) -> Result<()> {
-        self.store.put(&path.into(), contents.into()).await?;
+        self.store
+            .put(&path.into(), contents.into())
+            .await
+            .map_err(StoreError)?;
         Ok(())
     }
 
@@ -107,12 +120,27 @@ impl Location {
         let (path, options) = (path.into(), PutMode::Create.into());
         match self.store.put_opts(&path, contents.into(), options).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            result => Ok(result.map(|_| true)?),
+            result => Ok(result.map(|_| true).map_err(StoreError)?),
         }
     }
 
+    pub(crate) async fn get_size(&self, path: &str) -> Result<u64> {
+        Ok(self
+            .store
+            .head(&path.into())
+            .await
+            .map_err(StoreError)?
+            .size)
+    }
+
+    pub(crate) async fn copy_object(&self, source_path: &str, path: &str) -> Result<()> {
+        Ok((self.store.copy(&source_path.into(), &path.into()).await).map_err(StoreError)?)
+    }
+
     pub(crate) async fn list_objects(&self, directory: &str) -> Result<Vec<ObjectMeta>> {
-        Ok((self.store.list(Some(&directory.into())).try_collect()).await?)
+        Ok((self.store.list(Some(&directory.into())).try_collect())
+            .await
+            .map_err(StoreError)?)
     }
 
     /// Deletes those of `paths` that exist.
@@ -124,7 +152,8 @@ impl Location {
         let deletions = stream::iter(paths).map(delete_object);
         Ok((deletions.buffer_unordered(CONCURRENT_DELETION_COUNT))
             .try_collect()
-            .await?)
+            .await
+            .map_err(StoreError)?)
     }
 
     /// Deletes the objects in `directory` that `is_garbage` selects by their path and their writer's term.
@@ -158,7 +187,7 @@ impl Location {
 pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
-        Some(object_store::Error::NotFound { .. })
+        Some(StoreError(object_store::Error::NotFound { .. }))
     )
 }
 
@@ -166,6 +195,6 @@ pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
 pub fn is_store_unavailable(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
-        Some(object_store::Error::Generic { .. })
+        Some(StoreError(object_store::Error::Generic { .. }))
     )
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use super::pin::has_pin;
 use super::upload::accept_damage;
 use super::{CutIndex, get_cut_directory};
-use crate::{CutRecord, Location, Manifest, Writer};
+use crate::{CutRecord, Location, Manifest, Superseded, Writer};
 
 const HOUR_MS: u64 = 3_600_000;
 /// Bounds the time for which deletions delay the next cut.
@@ -27,6 +27,16 @@ pub struct Retention {
 }
 
 impl Retention {
+    /// Commits the expiry of old cuts without a new one, for which a full store has no room.
+    pub async fn commit_expiry(&self, writer: &Writer) -> Result<(), Superseded> {
+        let mut manifest = writer.get_manifest().clone();
+        self.expire_cuts(&mut manifest);
+        if manifest.cuts.len() == writer.get_manifest().cuts.len() {
+            return Ok(());
+        }
+        writer.commit(|manifest| self.expire_cuts(manifest)).await
+    }
+
     /// Ages count from the second latest cut if that is earlier, so that neither one wrong clock
     /// reading nor the first cut after an outage expires all the others. At most
     /// [`MAX_DELETED_CUT_COUNT`] expire per commit, which limits the damage of a lasting clock error.

@@ -7,14 +7,13 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_api::InheritedToken;
 use zinc_flux_blob::{BlobReference, split_into_chunks};
 
 use super::index::{CutIndex, Extent, Pack, compute_checksum};
 use super::{RegionIndex, Retention, get_cut_directory};
-use crate::location::is_not_found;
+use crate::location::{StoreError, is_not_found};
 use crate::{CutRecord, Location, Writer};
 
 const PACK_BYTES: usize = 8 << 20;
@@ -231,7 +230,7 @@ async fn drop_damaged_packs(location: &Location, packs: Vec<Pack>) -> Result<Vec
     let sampled_index = fastrand::choice(0..packs.len());
     let check_pack = async |(index, pack): (usize, Pack)| {
         let check = async {
-            let size_bytes = location.store.head(&pack.path.as_str().into()).await?.size;
+            let size_bytes = location.get_size(&pack.path).await?;
             let path = &pack.path;
             anyhow::ensure!(
                 size_bytes == pack.size_bytes,
@@ -252,7 +251,7 @@ async fn drop_damaged_packs(location: &Location, packs: Vec<Pack>) -> Result<Vec
 /// Returns `None` for a missing or corrupt object, and passes a failure of the store on.
 pub(super) fn accept_damage<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(error) if is_not_found(&error) || !error.is::<object_store::Error>() => {
+        Err(error) if is_not_found(&error) || !error.is::<StoreError>() => {
             tracing::error!("an archived cut is damaged: {error:#}");
             Ok(None)
         }

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use object_store::ObjectStoreExt;
 use tokio::task::spawn_blocking;
 use zinc_flux_ledger::HistoryEntry;
 
 use super::block::Block;
 use super::run_writer::{RunWriter, is_row_group_full};
+use crate::location::is_not_found;
 use crate::{Gap, Manifest, Run, Superseded, Writer, format_time, retry_until_done};
 
 /// The size of a batch in memory, which about 700,000 entries reach.
@@ -227,14 +227,14 @@ pub async fn publish_batches(writer: &Writer) -> Result<()> {
     if pending_runs.is_empty() {
         return Ok(());
     }
-    let store = &writer.get_location().store;
+    let location = writer.get_location();
     for run in &pending_runs {
-        let copy_path = run.pending_copy.as_deref().unwrap_or_default().into();
-        match store.head(&copy_path).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                store.copy(&run.path.as_str().into(), &copy_path).await?
+        let copy_path = run.pending_copy.as_deref().unwrap_or_default();
+        match location.get_size(copy_path).await {
+            Err(error) if is_not_found(&error) => {
+                location.copy_object(&run.path, copy_path).await?
             }
-            result => drop(result?),
+            result => _ = result?,
         }
     }
     let mark_runs = |manifest: &mut Manifest| {

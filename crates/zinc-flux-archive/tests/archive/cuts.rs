@@ -118,3 +118,16 @@ async fn damage_fails_its_cut_and_does_not_reach_the_next() {
         check_cut(&location, &next_cut).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn shorter_retention_frees_space_without_a_new_cut() {
+    let (location, store) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    for version in (0..3000).step_by(300) {
+        archive_cut(&writer, version, 0, NO_EXPIRY).await.unwrap();
+    }
+    let byte_count = count_cut_bytes(&store).await;
+    SHORT_RETENTION.commit_expiry(&writer).await.unwrap();
+    delete_expired_cuts(&writer).await.unwrap();
+    assert!(count_cut_bytes(&store).await < byte_count / 4);
+}

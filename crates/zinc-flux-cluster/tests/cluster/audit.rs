@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{ArchiveRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, Violation};
 use zinc_flux_ledger::{AccountId, Operation, RegionContents, RegionId, RegionState};
@@ -150,6 +150,28 @@ fn overlapping_cuts_outlast_audits_and_expire_separately() {
     assert_eq!(download_cuts(&mut cluster), epochs.map(Some));
     cluster.run_for(Duration::from_mins(3));
     assert_eq!(download_cuts(&mut cluster), [None, Some(epochs[1])]);
+}
+
+#[test]
+fn balancing_resumes_when_an_archiver_reports_its_cut() {
+    let mut cluster = start_world(3, 12);
+    cluster.run_audit(0, true);
+    let record = ArchiveRecord {
+        start_unix_ms: 0,
+        recovery_point_unix_ms: None,
+        interval_s: 30,
+        gap_count: 0,
+    };
+    (cluster.execute_control(0, ControlRequest::SetArchive(Some(record)))).unwrap();
+    let node = cluster.add_node();
+    cluster.wait_until(20, |cluster| {
+        (0..12).any(|region| {
+            cluster
+                .get_core(node)
+                .get_region_state(RegionId(region))
+                .is_some()
+        })
+    });
 }
 
 #[test]

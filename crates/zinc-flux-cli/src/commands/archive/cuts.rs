@@ -31,7 +31,8 @@ use crate::connection::choose_transfer_count;
 /// The most that one request downloads, unless a single chunk is larger.
 const PART_BYTES: usize = 2 << 20;
 /// Stored chunks between two missing ones are downloaded too, if that saves a request for this little.
-const MAX_SKIPPED_BYTES: usize = 32 << 10;
+const MAX_SKIPPED_BYTES: usize = 64 << 10;
+const CONCURRENT_PART_COUNT: usize = 2;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long a cut waits for the history that precedes it.
 const MAX_HISTORY_DELAY: Duration = Duration::from_secs(5);
@@ -48,6 +49,11 @@ pub async fn archive_cuts(
         let result = archive_cut(arguments, session, follower, &mut cache).await;
         session.check_world()?;
         let result = tolerate_failure("archive a cut", result)?;
+        if result.is_none() {
+            get_retention(arguments)
+                .commit_expiry(&session.writer)
+                .await?;
+        }
         tolerate_failure(
             "report the status",
             session.report_status(arguments.interval).await,
@@ -64,6 +70,13 @@ pub async fn archive_cuts(
             sleep(retry_delay.mul_f64(fastrand::f64())).await;
             retry_delay = arguments.interval.min(retry_delay * 2);
         }
+    }
+}
+
+fn get_retention(arguments: &ArchiveRunArguments) -> Retention {
+    Retention {
+        max_age: arguments.retention,
+        full_age: arguments.full_retention,
     }
 }
 
@@ -88,11 +101,13 @@ async fn archive_cut(
         cache: ChunkFile::create()?.into(),
         runtime: Handle::current(),
     });
-    let (mut verifier, mut regions) = (CutVerifier::default(), Vec::new());
-    let mut results = stream::iter(audit.list_regions())
+    let results = stream::iter(audit.list_regions())
         .map(|region| download.archive_region(region))
-        .buffered(choose_transfer_count(&header.definition));
-    while let Some((index, summary)) = results.try_next().await? {
+        .buffer_unordered(choose_transfer_count(&header.definition));
+    let mut results: Vec<_> = results.try_collect().await?;
+    results.sort_by_key(|(index, _)| index.id);
+    let (mut verifier, mut regions) = (CutVerifier::default(), Vec::new());
+    for (index, summary) in results {
         verifier.add_summary(summary);
         regions.push(index);
     }
@@ -121,11 +136,10 @@ async fn archive_cut(
         regions,
         removed_regions: removed_regions.iter().map(|region| region.0).collect(),
     };
-    let retention = Retention {
-        max_age: arguments.retention,
-        full_age: arguments.full_retention,
-    };
-    let cut = download.upload.commit(description, retention).await?;
+    let cut = download
+        .upload
+        .commit(description, get_retention(arguments))
+        .await?;
     *cache = Some(download.cache.clone());
     tracing::info!(
         time = format_time(cut.unix_time_ms),
@@ -194,7 +208,7 @@ impl CutDownload {
         offset: usize,
         file: &Arc<ChunkFile>,
     ) -> Result<()> {
-        for part in plan_parts(chunks, offset, |chunk| self.upload.has_chunk(chunk)) {
+        let download_part = async |part: Part| {
             let (offset, size_bytes) = (part.range.start, Some(part.range.len()));
             let bytes = (self
                 .client
@@ -219,11 +233,13 @@ impl CutDownload {
                     .map(compress_chunk)
                     .collect::<Result<_>>()
             };
-            self.upload
-                .add_chunks(spawn_blocking(compress_chunks).await??)
-                .await?;
-        }
-        Ok(())
+            let chunks = spawn_blocking(compress_chunks).await??;
+            self.upload.add_chunks(chunks).await
+        };
+        let parts = plan_parts(chunks, offset, |chunk| self.upload.has_chunk(chunk));
+        (stream::iter(parts).map(Ok))
+            .try_for_each_concurrent(CONCURRENT_PART_COUNT, download_part)
+            .await
     }
 
     /// Returns the manifest that `chunks` form, and their size.

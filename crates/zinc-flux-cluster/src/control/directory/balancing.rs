@@ -43,6 +43,8 @@ const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
 pub(super) struct Balancer {
     is_paused_for_download: bool,
     download_end_time: Duration,
+    /// The cuts of the pause whose downloads are not known to have ended.
+    download_count: usize,
     live_node_count: usize,
     catch_up_end_time: Duration,
     pub max_fast_region_count: u32,
@@ -60,6 +62,7 @@ impl Balancer {
         Self {
             is_paused_for_download: false,
             download_end_time: now,
+            download_count: 0,
             live_node_count: usize::MAX,
             catch_up_end_time: now,
             max_fast_region_count,
@@ -78,8 +81,15 @@ impl Balancer {
         if !std::mem::replace(&mut self.is_paused_for_download, true) {
             let pause =
                 MIN_DOWNLOAD_PAUSE.max(DOWNLOAD_PAUSE_PER_REGION * self.meters.len() as u32);
-            self.download_end_time = now + pause;
+            (self.download_end_time, self.download_count) = (now + pause, 0);
         }
+        self.download_count += 1;
+    }
+
+    /// Ends the pause after its last download. An archiver's cuts would otherwise renew it at once.
+    pub fn finish_download(&mut self) {
+        self.download_count = self.download_count.saturating_sub(1);
+        self.is_paused_for_download &= self.download_count > 0;
     }
 
     pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {

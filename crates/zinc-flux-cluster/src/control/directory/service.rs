@@ -134,6 +134,8 @@ impl DirectoryLeader {
             }
             Public(ControlRequest::SetArchive(record)) => {
                 view.require_running()?;
+                // An archiver reports after each cut.
+                self.scheduler.balancer.finish_download();
                 DirectoryCommand::SetArchive(record)
             }
             Peer(PeerRequest::GetStatus) => return self.enqueue_status_caller(view, reply_to),
