@@ -21,7 +21,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ProcessKind {
     Host,
-    Node,
+    EmbeddedNode,
+    StorageNode,
 }
 
 struct Process {
@@ -61,7 +62,7 @@ impl Supervisor {
     ) -> Result<Option<u32>> {
         let noun = match kind {
             ProcessKind::Host => "host",
-            ProcessKind::Node => "node",
+            ProcessKind::EmbeddedNode | ProcessKind::StorageNode => "node",
         };
         let name = format!("{noun} {index}");
         let log_path = log_directory.join(format!("{noun}-{index}.log"));
@@ -75,6 +76,10 @@ impl Supervisor {
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log);
+        if kind == ProcessKind::StorageNode && cfg!(target_os = "linux") {
+            // A terminal's SIGINT would stop it before its hosts have logged their deferred flow.
+            command.process_group(0);
+        }
         #[cfg(target_os = "linux")]
         // SAFETY: the closure makes one system call; it neither allocates nor takes a lock.
         unsafe {
@@ -117,12 +122,9 @@ impl Supervisor {
     }
 
     pub async fn stop_processes(mut self) {
-        for kind in [ProcessKind::Host, ProcessKind::Node] {
-            let processes = self
-                .processes
-                .extract_if(.., |process| process.kind == kind);
-            Self::stop_group(processes.collect()).await;
-        }
+        let hosts = (self.processes).extract_if(.., |process| process.kind == ProcessKind::Host);
+        Self::stop_group(hosts.collect()).await;
+        Self::stop_group(self.processes).await;
     }
 
     async fn stop_group(processes: Vec<Process>) {

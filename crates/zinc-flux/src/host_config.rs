@@ -151,6 +151,12 @@ impl HostConfig {
                 names.push(name.into_owned());
             }
         }
+        check_value(
+            table.contains_key("token"),
+            "token",
+            "missing",
+            "that key in a configuration file, or the variable ZINC_FLUX_HOST_TOKEN",
+        )?;
         let config: Self = table.try_into().map_err(|cause: toml::de::Error| {
             match path.take_if(|_| names.is_empty()) {
                 Some(path) => ConfigError::Parse {

@@ -185,9 +185,13 @@ impl LocalCluster {
         let mut spawn_process = |kind, index, command: &[String]| {
             supervisor.spawn_process(kind, index, command, &self.directory.join("logs"))
         };
+        let node_kind = match self.manifest.host_count {
+            Some(_) => ProcessKind::StorageNode,
+            None => ProcessKind::EmbeddedNode,
+        };
         for node in &mut cluster_file.nodes {
             (node.command).extend(clock_rate.map(|rate| format!("--clock-rate={rate}")));
-            node.pid = spawn_process(ProcessKind::Node, node.id, &node.command)?;
+            node.pid = spawn_process(node_kind, node.id, &node.command)?;
         }
         if let Some(host_count) = self.manifest.host_count {
             write_host_config(&self.directory, &self.configs, Some(token))?;

@@ -1,21 +1,22 @@
 //! Storage nodes with remote hosts that are killed, paused and replaced.
 
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group, test_kill_process};
 use serde_json::Value;
 
-use crate::harness::{Cluster, FAST_REGION, list_elements, wait_for_value, wait_until};
+use crate::harness::{Cluster, FAST_REGION, Workspace, list_elements, wait_for_value, wait_until};
 use crate::players::Players;
 
 const ARGUMENTS: &str = "world.toml --nodes 3 --clock-rate 2 --hosts";
 
-/// A host that a test has started. Dropping it kills the process.
-struct HostProcess(Child);
+/// A process that a test has started. Dropping it kills the process.
+struct ChildProcess(Child);
 
-impl HostProcess {
+impl ChildProcess {
     /// Runs the `command` of host `index` in `cluster.json`, with the given variables `ZINC_FLUX_HOST_*`.
-    fn start(cluster: &Cluster, index: usize, variables: &[(&str, &str)]) -> Self {
+    fn start_host(cluster: &Cluster, index: usize, variables: &[(&str, &str)]) -> Self {
         let command = cluster.read_cluster_file()["hosts"][index]["command"].take();
         let command: Vec<String> = serde_json::from_value(command).unwrap();
         let variables =
@@ -36,7 +37,7 @@ impl HostProcess {
     }
 }
 
-impl Drop for HostProcess {
+impl Drop for ChildProcess {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
@@ -108,6 +109,30 @@ fn planet_flows_on_remote_hosts_and_resumes_with_another_number() {
 }
 
 #[test]
+fn interrupt_of_the_process_group_stops_hosts_before_storage() {
+    let cluster = Cluster::new(Workspace::new());
+    let mut command = cluster
+        .workspace
+        .build_command(&format!("up {ARGUMENTS} 2"));
+    let mut supervisor = ChildProcess(
+        command
+            .process_group(0)
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let get_path = |name| cluster.workspace.get_path("zinc-flux-data").join(name);
+    wait_until("cluster.json exists", || get_path("cluster.json").exists());
+    kill_process_group(Pid::from_child(&supervisor.0), Signal::INT).unwrap();
+    assert_eq!(supervisor.wait_for_exit_code(), Some(0));
+    for name in ["logs/host-0.log", "logs/host-1.log"] {
+        let log = std::fs::read_to_string(get_path(name)).unwrap();
+        let (_, shutdown_log) = log.split_once("shutting down").unwrap();
+        assert!(!shutdown_log.contains("cannot connect"), "{log}");
+    }
+}
+
+#[test]
 fn embedded_cluster_refuses_the_option() {
     let mut cluster = Cluster::start("--no-init --nodes 1");
     cluster.stop_supervisor(Signal::TERM);
@@ -153,7 +178,7 @@ fn commands_and_audits_continue_without_any_host() {
     players.wait_for_progress();
     cluster.check_export();
 
-    let host = HostProcess::start(&cluster, 1, &[]);
+    let host = ChildProcess::start_host(&cluster, 1, &[]);
     wait_until_hosted(&cluster);
     assert_eq!(get_process_id(&cluster, 1), Pid::from_child(&host.0));
     players.stop_and_verify(&mut cluster);
@@ -166,7 +191,7 @@ fn fleet_is_replaced_by_a_new_build_under_load() {
     let mut new_hosts = Vec::new();
     for index in 0..4 {
         stop_host(&cluster, index, Signal::TERM);
-        new_hosts.push(HostProcess::start(
+        new_hosts.push(ChildProcess::start_host(
             &cluster,
             index,
             &[("BUILD_LABEL", "next")],
@@ -211,7 +236,7 @@ fn host_needs_a_token_with_its_scope_until_it_ends() {
     };
     let token = create_token("operator --scope read,command,source_sink,admin");
     assert_eq!(
-        HostProcess::start(&cluster, 0, &[("TOKEN", &token)]).wait_for_exit_code(),
+        ChildProcess::start_host(&cluster, 0, &[("TOKEN", &token)]).wait_for_exit_code(),
         Some(3)
     );
     let log_path = cluster
@@ -223,7 +248,7 @@ fn host_needs_a_token_with_its_scope_until_it_ends() {
     let mut api = cluster.connect_api();
     api.token = create_token("fleet --scope host").trim().to_owned();
     assert_eq!(api.get_resource("/v1/status").0, 403);
-    let mut host = HostProcess::start(&cluster, 0, &[("TOKEN", &api.token)]);
+    let mut host = ChildProcess::start_host(&cluster, 0, &[("TOKEN", &api.token)]);
     wait_until_hosted(&cluster);
     cluster.workspace.run_command("token revoke fleet");
     assert_eq!(host.wait_for_exit_code(), Some(3));
