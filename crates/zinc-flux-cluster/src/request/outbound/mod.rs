@@ -3,6 +3,7 @@
 //! Invariant: a pending request has exactly one timer, no later than its deadline.
 
 mod protocol;
+mod response_delay;
 
 pub(crate) use protocol::mask_unstored_errors;
 
@@ -13,6 +14,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use self::response_delay::ResponseDelay;
 use crate::admission::{AdmissionConfig, REQUEST_COST, SharedCredits, Ticket};
 use crate::message::{
     AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId, get_group_id,
@@ -91,6 +93,18 @@ impl PendingRequest {
         Some(self.ticket.as_ref()?.cost.max(min_cost))
     }
 
+    /// Returns whether the time until its response shows the cluster's speed. Other requests wait for
+    /// an event, have waited for a new leader, or may have been lost.
+    fn measures_response_delay(&self) -> bool {
+        let is_prompt = matches!(
+            self.requester,
+            Requester::AccountLocator | Requester::RegionLeader(_)
+        );
+        (is_prompt || self.ticket.is_some())
+            && self.unanswered_count == self.attempt_count
+            && (self.attempt_count == 1 || self.is_confirmed)
+    }
+
     fn get_group(&self) -> Option<GroupId> {
         match self.destination {
             Destination::Leader(group) => Some(group),
@@ -108,6 +122,7 @@ pub(crate) struct OutboundRequests {
     by_group: BTreeSet<(GroupId, RequestId)>,
     /// When each group last answered commands.
     reply_times: FxHashMap<GroupId, Duration>,
+    response_delay: ResponseDelay,
     completed: VecDeque<(Requester, RequestId, RequestResult)>,
 }
 
@@ -121,6 +136,7 @@ impl OutboundRequests {
             timers: BTreeSet::new(),
             by_group: BTreeSet::new(),
             reply_times: FxHashMap::default(),
+            response_delay: ResponseDelay::default(),
             completed: VecDeque::new(),
         }
     }

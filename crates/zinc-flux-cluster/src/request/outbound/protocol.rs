@@ -234,6 +234,12 @@ impl Context {
             if result.is_ok() && pending.ticket.is_some() {
                 (requests.reply_times).extend(pending.get_group().zip(Some(now)));
             }
+            if from != self.config.node_id && pending.measures_response_delay() {
+                // Slow disks do not make copies expensive.
+                let delay = (now - pending.start_time)
+                    .saturating_sub(pending.commit_allowance.unwrap_or_default());
+                requests.response_delay.record_sample(now, delay);
+            }
             if pending.outstanding_count > 1 {
                 mask_unstored_errors(&mut result);
             }
@@ -374,8 +380,14 @@ impl Context {
             delay +=
                 estimate_transfer_duration(&pending.request, byte_count, pending.outstanding_count);
         }
-        let start_time = self.now.monotonic
-            + target.map_or(Duration::ZERO, |peer| self.get_relay_allowance(peer));
+        let now = self.now.monotonic;
+        let min_timeout = self.outbound_requests.response_delay.get_min_timeout(now);
+        let allowance = target
+            .filter(|&peer| peer != node)
+            .map_or(Duration::ZERO, |peer| {
+                (self.get_relay_allowance(peer)).max(min_timeout.saturating_sub(ROUTE_QUERY_DELAY))
+            });
+        let start_time = now + allowance;
         let is_first_remote_attempt = target != Some(node) && pending.unanswered_count == 1;
         pending.retransmit_time = (is_first_remote_attempt && group.is_some())
             .then(|| start_time + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));
