@@ -1,10 +1,13 @@
 //! Checks what physics and readers see of fields whose logged cells may be overdrawn.
 //!
-//! Invariants checked: no cell is negative, and a read has the totals of the tick that it names.
+//! Invariants checked: no cell is negative, and a read has the totals of the tick that it names, and a
+//! subscription has its cells.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use rustc_hash::FxBuildHasher;
 use zinc_flux_cluster::CellRange;
 use zinc_flux_ledger::{Direction, LinkId, OpenTick, QuantityId, RegionId, RegionState};
 use zinc_flux_workload::rewind::{RewindChecker, TickState};
@@ -17,6 +20,8 @@ pub struct CellChecker(Arc<Mutex<Observations>>);
 struct Observations {
     /// The region, tick, quantity and total at the end of each tick that any leader has run.
     live_totals: BTreeSet<(RegionId, u64, QuantityId, u64)>,
+    /// The same with a hash of the non-zero cells.
+    live_hashes: BTreeSet<(RegionId, u64, QuantityId, u64)>,
     counts: CellCheckCounts,
     rewinds: Option<RewindChecker>,
 }
@@ -26,6 +31,10 @@ struct Observations {
 pub struct CellCheckCounts {
     /// Reads whose totals were compared.
     pub read_count: u64,
+    /// Updates of subscriptions whose cells were compared with those of their tick.
+    pub update_count: u64,
+    /// Changes of the writer that subscriptions have continued across.
+    pub writer_change_count: u64,
     /// Takeovers of a state with an overdrawn cell or deferred units.
     pub repair_count: u64,
     /// Sends that exceeded the logged units of their link's cells.
@@ -111,6 +120,13 @@ impl CellChecker {
         }
         for quantity in (0..tick.get_quantities().len() as u16).map(QuantityId) {
             let cells = tick.list_nonzero_cells(quantity);
+            let key = (
+                tick.get_region_id(),
+                tick.get_tick(),
+                quantity,
+                FxBuildHasher.hash_one(&cells),
+            );
+            self.lock_observations().live_hashes.insert(key);
             let total = sum_cells(cells.into_iter().map(|(_, value)| value))?;
             let key = (tick.get_region_id(), tick.get_tick(), quantity, total);
             self.lock_observations().live_totals.insert(key);
@@ -145,6 +161,34 @@ impl CellChecker {
                 true => counts.pool_count += 1,
                 false => counts.repair_count += 1,
             }
+        }
+    }
+
+    pub(crate) fn count_writer_change(&self) {
+        self.lock_observations().counts.writer_change_count += 1;
+    }
+
+    /// Checks that `values` are those with which some writer ended `tick`.
+    pub(crate) fn check_live_cells(
+        &self,
+        (region, tick, quantity): (RegionId, u64, QuantityId),
+        values: &[u64],
+    ) -> Result<(), String> {
+        let cells = Vec::from_iter(
+            (0_u32..)
+                .zip(values.iter().copied())
+                .filter(|cell| cell.1 > 0),
+        );
+        let (mut observations, hash) = (self.lock_observations(), FxBuildHasher.hash_one(&cells));
+        observations.counts.update_count += 1;
+        match observations
+            .live_hashes
+            .contains(&(region, tick, quantity, hash))
+        {
+            true => Ok(()),
+            false => Err(format!(
+                "no tick {tick} had these cells of quantity {quantity}"
+            )),
         }
     }
 

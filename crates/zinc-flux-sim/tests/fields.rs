@@ -40,6 +40,10 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
     let overdraft_count: u64 = (outcomes.iter().step_by(4))
         .map(|(_, counts)| counts.overdraft_count)
         .sum();
+    let update_count: u64 = outcomes.iter().map(|(_, counts)| counts.update_count).sum();
+    let writer_change_count: u64 = (outcomes.iter())
+        .map(|(_, counts)| counts.writer_change_count)
+        .sum();
     for (seed, (failures, counts)) in outcomes.into_iter().enumerate() {
         messages.extend(
             failures
@@ -50,6 +54,14 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
         repair_count += counts.repair_count;
     }
     assert!(messages.is_empty(), "{}", messages.join("\n"));
+    assert!(
+        update_count > 5 * SEED_COUNT,
+        "update_count is {update_count}"
+    );
+    assert!(
+        writer_change_count > SEED_COUNT / 4,
+        "writer_change_count is {writer_change_count}"
+    );
     assert!(read_count > 5 * SEED_COUNT, "read_count is {read_count}");
     assert!(
         overdraft_count > SEED_COUNT,
