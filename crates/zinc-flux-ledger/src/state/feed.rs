@@ -211,10 +211,6 @@ impl Feed {
         selection
     }
 
-    pub fn find_sequence_at_offset(&self, byte_count: usize) -> Option<u64> {
-        self.recent.find_sequence_at_offset(byte_count)
-    }
-
     pub fn get_last_sequence(&self) -> u64 {
         self.recent.get_last_sequence().unwrap_or(0)
     }

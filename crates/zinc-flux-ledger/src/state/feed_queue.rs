@@ -112,16 +112,6 @@ impl EntryQueue {
         Some(self.chunks.back()?.last_sequence)
     }
 
-    /// Returns the last sequence number of the chunk in which the latest `byte_count` bytes begin.
-    pub fn find_sequence_at_offset(&self, byte_count: usize) -> Option<u64> {
-        let mut total_bytes = 0;
-        let chunk = self.chunks.iter().rfind(|chunk| {
-            total_bytes += chunk.byte_count;
-            total_bytes >= byte_count
-        });
-        Some(chunk?.last_sequence)
-    }
-
     pub fn push_entry(&mut self, entry: EncodedEntry) {
         let write_bytes = |chunk: &mut Vec<u8>| chunk.extend_from_slice(entry.bytes);
         self.push_entries(std::iter::once((entry.get_header(), write_bytes)));

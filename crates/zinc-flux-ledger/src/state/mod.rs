@@ -278,11 +278,6 @@ impl RegionState {
         self.feed.get_last_sequence()
     }
 
-    /// Returns a sequence number about `byte_count` before the end of the feed, if it has that many.
-    pub fn find_feed_sequence_at_offset(&self, byte_count: usize) -> Option<u64> {
-        self.feed.find_sequence_at_offset(byte_count)
-    }
-
     /// Selects up to `max_entry_count` retained commands above `after_sequence`.
     pub fn select_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedSelection {
         (self.feed).select_page(
