@@ -8,10 +8,20 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{RegionId, RegionState};
 
+use super::takeover::{count_values, is_large_region};
+
+/// The next checkpoint of a region with this many values copies them in about 0.1 ms.
+const MAX_COPIED_VALUE_COUNT: usize = 1 << 17;
 /// While a node retains more than this, its followers release new snapshots at once.
 const MAX_RETAINED_BYTES: usize = 64 << 20;
 /// A cut's snapshots are released this long after the node took the first of them, or last served one.
 const RETENTION_TIMEOUT: Duration = Duration::from_mins(10);
+
+/// Returns whether a job encodes a cut of `state` at its marker. A small one is encoded only when a
+/// download reaches it, because the markers of all regions arrive together and would delay commands.
+pub(super) fn needs_early_encoding(state: &RegionState) -> bool {
+    count_values(state) > MAX_COPIED_VALUE_COUNT || is_large_region(state)
+}
 
 #[derive(Default)]
 pub(super) struct CutRetention {

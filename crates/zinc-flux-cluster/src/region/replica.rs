@@ -24,7 +24,7 @@ use super::account_jobs::respond_with_cut;
 use super::apply_jobs::ReplicaState;
 use super::backlog::{Backlog, BacklogQueue, STEP_BYTES, apply_record};
 use super::cut_pacing::SnapshotPacer;
-use super::cuts::CutRetention;
+use super::cuts::{CutRetention, needs_early_encoding};
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
@@ -651,7 +651,9 @@ fn handle_applied(
     if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
         let now = context.now.monotonic;
         cut_retention.track_snapshot(now, state, marker.epoch, leadership.is_some());
-        snapshot_jobs.start_cut_job(context, state, marker.epoch, SnapshotUse::Retention);
+        if needs_early_encoding(state) {
+            snapshot_jobs.start_cut_job(context, state, marker.epoch, SnapshotUse::Retention);
+        }
     }
     let has_events = context.config.role == NodeRole::Storage && event_history.add_record(applied);
     if let Some(leadership) = leadership {

@@ -18,7 +18,7 @@ use crate::request::ReplyTo;
 pub(super) enum SnapshotUse {
     /// Log compaction, or a follower that is far behind.
     Replication(SnapshotRequest),
-    /// A cut, which would otherwise make the next checkpoint copy every column.
+    /// The cut of a large region, which would otherwise make the next checkpoint copy every column.
     Retention,
     /// A read of these bytes of a cut.
     Read(ReplyTo, Range<usize>),

@@ -315,7 +315,11 @@ fn only_the_download_waits_for_a_snapshot_job() {
     let jobs = Vec::from_iter(std::iter::from_fn(|| {
         cluster.get_core(0).poll_background_job()
     }));
-    assert_eq!(jobs.len(), 3, "two cuts and one read");
+    assert_eq!(
+        jobs.len(),
+        1,
+        "the cut of a small region is encoded by its read"
+    );
     for job in jobs.into_iter().rev() {
         cluster.get_core(0).finish_background_job(now, job);
     }
