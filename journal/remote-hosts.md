@@ -103,7 +103,7 @@ to every node, which costs 1,200 connections for 200 hosts and six nodes, all th
 - **Hosts send `Offer(region, rank, held epoch)` to every node.** That is all that a leader knows about the assignment, so **a takeover needs no directory.**
 - **The directory's leader has a session with every host.** It sends each its regions, stores nothing, and rebuilds its table from the offers.
 
-A host that owes a tick, or the answer to a write or to urgent input, is pinged after 50 ms of silence, and its session ends after 150 ms more. Any other is pinged every second, with a timeout of 3 s.
+A host that owes a tick, or the answer to a write or to urgent input, is pinged after 50 ms of silence, and its session ends after 150 ms more. Every host is also pinged every 2 s, with a timeout of 3 s.
 The network thread answers, so a slow tick is no silence, and `open_tick_timeout` covers hangs. A node whose own timer fires late waits another 50 ms, once.
 
 ### Lease

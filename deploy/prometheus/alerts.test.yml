@@ -204,6 +204,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zinc_flux_refused_host_records_total{job="zinc-flux", instance="a"}', values: 0x9 1x30 }
+    alert_rule_test:
+      - { alertname: ZincFluxHostRecordRefused, eval_time: 9m }
+      - alertname: ZincFluxHostRecordRefused
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux, instance: a }
+            exp_annotations: { summary: "a has refused a corrupt record of a host" }
+
+  - interval: 1m
+    input_series:
       - { series: 'zinc_flux_sync_seconds_total{job="zinc-flux", instance="a"}', values: 0+1x9 109+100x30 }
       - { series: 'zinc_flux_syncs_total{job="zinc-flux", instance="a"}', values: 0+1000x40 }
     alert_rule_test:

@@ -109,6 +109,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Physics on {{ $labels.instance }} panics or times out" }
 
+      - alert: ZincFluxHostRecordRefused
+        expr: increase(zinc_flux_refused_host_records_total[5m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has refused a corrupt record of a host" }
+
       - alert: ZincFluxSlowDisk
         expr: rate(zinc_flux_sync_seconds_total[5m]) / rate(zinc_flux_syncs_total[5m]) > 0.01
         for: 5m

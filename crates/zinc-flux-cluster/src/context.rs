@@ -9,7 +9,7 @@ use zinc_flux_replication::{
     GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication, split_packet,
 };
 
-use crate::admission::{CreditTable, SliceScheduler};
+use crate::admission::{CreditTable, MovePacer, SliceScheduler};
 use crate::clocks::PeerClocks;
 use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, NodeRole, Now};
@@ -77,6 +77,7 @@ pub(crate) struct Context {
     pub(crate) outbound_requests: OutboundRequests,
     pub(crate) inbound_requests: InboundRequests,
     pub(crate) host_sessions: HostSessions,
+    pub(crate) move_pacer: MovePacer,
     pub(crate) events: VecDeque<HostEvent>,
     pub(crate) account_cache: AccountCache,
     pub(crate) account_jobs: AccountJobs,

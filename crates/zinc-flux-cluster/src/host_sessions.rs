@@ -18,7 +18,9 @@ const MAX_LATENESS: Duration = Duration::from_millis(50);
 /// Its session ends if it stays silent for this much longer.
 const PING_TIMEOUT: Duration = Duration::from_millis(150);
 /// Every host is pinged at this interval, from which it knows that this node is alive.
-const PING_INTERVAL: Duration = Duration::from_secs(1);
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// The sessions take this many turns per interval. Pinging all at once would delay commits.
+const PING_SLOT_COUNT: u32 = 64;
 /// The timeout of that ping.
 const IDLE_PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A timer that fires this late shows that this node was stalled, and may not have read an answer yet.
@@ -29,6 +31,13 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Returns the hash that nodes store in place of a token's `secret`.
 pub fn hash_secret(secret: &str) -> [u8; 32] {
     Sha256::digest(secret).into()
+}
+
+/// Returns the next start after `now` of the slot of the session `id`.
+fn find_next_ping_time(now: Duration, id: SessionId) -> Duration {
+    let offset = PING_INTERVAL / PING_SLOT_COUNT * (id.0 % PING_SLOT_COUNT);
+    let elapsed_ns = (now + PING_INTERVAL - offset).as_nanos() % PING_INTERVAL.as_nanos();
+    now + PING_INTERVAL - Duration::from_nanos(elapsed_ns as u64)
 }
 
 /// One connection of a remote host to this node.
@@ -57,6 +66,7 @@ pub(crate) struct HostSession {
     /// When the latest packet, or part of one, arrived.
     receive_time: Duration,
     ping: Option<Ping>,
+    next_ping_time: Duration,
     offered_regions: BTreeSet<RegionId>,
 }
 
@@ -78,6 +88,7 @@ impl HostSession {
             is_reader: hello.is_reader,
             receive_time: now,
             ping: None,
+            next_ping_time: now,
             offered_regions: BTreeSet::new(),
         }
     }
@@ -102,7 +113,6 @@ pub(crate) struct HostSessions {
     /// Whether a lease has changed that the directory has not been told of.
     pub has_lease_change: bool,
     next_check_time: Duration,
-    next_ping_time: Duration,
     outbox: Outbox,
     closed_sessions: VecDeque<SessionId>,
 }
@@ -124,7 +134,9 @@ impl HostSessions {
     }
 
     /// Authenticates the session `id`, which replaces any earlier one of its host.
-    pub fn accept_session(&mut self, id: SessionId, session: HostSession) {
+    pub fn accept_session(&mut self, id: SessionId, mut session: HostSession) {
+        session.next_ping_time = find_next_ping_time(session.receive_time, id);
+        self.next_check_time = self.next_check_time.min(session.next_ping_time);
         self.unauthenticated.remove(&id);
         if !session.is_reader {
             if let Some(previous_id) = self.find_session(session.descriptor.id) {
@@ -229,15 +241,15 @@ impl HostSessions {
         if self.get_next_timeout().is_none_or(|time| now < time) {
             return;
         }
-        let is_ping_due = now >= self.next_ping_time;
-        if is_ping_due {
-            self.next_ping_time = now + PING_INTERVAL;
-        }
-        self.next_check_time = self.next_ping_time;
+        self.next_check_time = now + PING_INTERVAL;
         let (mut idle_sessions, mut silent_sessions) = (Vec::new(), Vec::new());
         for (&id, session) in &mut self.sessions {
+            if now >= session.next_ping_time {
+                session.next_ping_time = find_next_ping_time(now, id);
+                idle_sessions.push(id);
+            }
+            self.next_check_time = self.next_check_time.min(session.next_ping_time);
             let Some(ping) = &mut session.ping else {
-                idle_sessions.extend(is_ping_due.then_some(id));
                 continue;
             };
             if now > ping.deadline + MAX_TIMER_LATENESS && !ping.was_extended {

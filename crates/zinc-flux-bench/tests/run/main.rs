@@ -2,6 +2,7 @@
 
 mod faults;
 mod hosts;
+mod remote_hosts;
 mod single_host;
 
 use std::fs;

@@ -5,12 +5,14 @@
 //! and sends it again. Nothing here depends on how commands are encoded. See `journal/overload.md`.
 
 mod credits;
+mod move_pacer;
 mod slices;
 
 use std::time::Duration;
 
 pub use credits::SharedCredits;
 pub(crate) use credits::{CreditTable, Ticket};
+pub(crate) use move_pacer::MovePacer;
 pub(crate) use slices::{RequestStep, SliceScheduler};
 use zinc_flux_ledger::{AssetSelection, Command, CommandBatch, FlatOperation, Operation};
 

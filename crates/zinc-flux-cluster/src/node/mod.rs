@@ -93,6 +93,7 @@ impl NodeCore {
             seal_records: SealRecords::new(&node_values),
             inbound_requests: Default::default(),
             host_sessions: Default::default(),
+            move_pacer: Default::default(),
             events: Default::default(),
             account_cache: Default::default(),
             account_jobs: Default::default(),

@@ -12,7 +12,7 @@ use zinc_flux_ledger::{QuantityId, Refusal, RegionId};
 use zinc_flux_replication::GroupId;
 
 use super::NodeCore;
-use crate::config::Now;
+use crate::config::{NodeRole, Now};
 use crate::message::{
     ControlError, ControlRequest, ControlResponse, Destination, LOCATOR_TIMEOUT, RegionRequest,
     Request, RequestError, RequestId, RequestResult, Response, get_group_id,
@@ -41,6 +41,9 @@ fn is_token_change(request: &ControlRequest) -> bool {
         ),
     }
 }
+
+/// A quarter of a 60 Hz frame. `journal/host-assignment.md` has the trade-off.
+const STORAGE_SUBMISSION_PERIOD: Duration = Duration::from_millis(4);
 
 impl NodeCore {
     /// Starts `request`, wherever it is served. [`poll_response`](Self::poll_response) returns its
@@ -85,8 +88,14 @@ impl NodeCore {
     }
 
     /// Returns the midpoint of the latest frame and the period, while the node batches commands. A driver
-    /// loses nothing by submitting them only at ticks and at midpoints.
+    /// loses nothing by submitting them only at ticks and at midpoints. A storage node has no frame, and
+    /// returns a short fixed period, because each submission wakes the hosts of its regions.
     pub fn get_frame_midpoint(&self) -> Option<(Duration, Duration)> {
+        if self.context.config.role == NodeRole::Storage {
+            return self
+                .is_batching_commands()
+                .then_some((Duration::ZERO, STORAGE_SUBMISSION_PERIOD));
+        }
         let frame = (self.context.command_traffic).get_frame(self.context.now.monotonic)?;
         Some((frame.midpoint, frame.period))
     }

@@ -26,6 +26,8 @@ pub(super) struct SuccessorSelector {
     size_check_time: Duration,
     /// A host other than the primary is not chosen before this time.
     standby_time: Duration,
+    /// When the move to a better host may begin, while the holder still ticks.
+    move_time: Option<Duration>,
     /// Whether no host offered or held the region at the last call.
     lacks_offers: bool,
     /// The host that has failed last, and when it may be chosen again.
@@ -54,6 +56,10 @@ impl SuccessorSelector {
             .filter(|_| may_tick);
         let is_successor =
             candidate.is_some_and(|(_, rank)| holder.is_none_or(|held| rank < held.1));
+        let is_planned = is_successor && holder.is_some_and(|held| held.1 != OfferRank::NotReady);
+        self.move_time = is_planned
+            .then(|| (self.move_time).unwrap_or_else(|| context.move_pacer.reserve_time(now)));
+        let is_successor = is_successor && self.move_time.is_none_or(|time| time <= now);
         let candidate = candidate.filter(|_| is_successor || self.is_large(now, parts.state));
         let follower_timeout = self.advance_follower(
             context,
@@ -65,6 +71,7 @@ impl SuccessorSelector {
         let timeouts = [
             follower_timeout,
             self.failed_host.map(|entry| entry.1),
+            self.move_time.filter(|&time| time > now),
             Some(self.standby_time).filter(|&time| time > now),
         ];
         self.next_timeout = timeouts.into_iter().flatten().min();

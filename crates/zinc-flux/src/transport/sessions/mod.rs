@@ -89,6 +89,8 @@ struct Session {
     has_first_packet: bool,
     /// Whether a socket event was ignored, because the packet filter called the storage node silent.
     has_deferred_read: bool,
+    /// Whether the socket's write half is shut down. Each repetition would raise a socket event.
+    is_shut_down: bool,
 }
 
 pub(crate) struct SessionTable {
@@ -188,6 +190,7 @@ impl SessionTable {
             queue: SessionQueue::default(),
             has_first_packet: false,
             has_deferred_read: false,
+            is_shut_down: false,
         };
         self.sessions.insert(token, session);
         self.dirty_tokens.push(token);
@@ -384,7 +387,8 @@ impl SessionTable {
         let byte_count = (connection.stream).write_messages(&mut self.sent_buffers, take_packet)?;
         self.metrics.sent_byte_count += byte_count as u64;
         let is_written = session.queue.is_empty() && !connection.stream.is_write_blocked;
-        if connection.phase == Phase::Retired && is_written {
+        if connection.phase == Phase::Retired && is_written && !session.is_shut_down {
+            session.is_shut_down = true;
             // The other side closes when it has read everything. A close with unread input would be a reset.
             (connection.stream.socket).shutdown(std::net::Shutdown::Write)?;
         }

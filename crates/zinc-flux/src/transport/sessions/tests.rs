@@ -293,3 +293,23 @@ fn filter_delays_packets_but_neither_loses_nor_reorders_them() {
     let expected = Vec::from_iter((1..=50).map(|byte| build_event(&[byte])));
     assert_eq!(take_events(&mut network.storage), expected);
 }
+
+#[test]
+fn closed_session_with_a_silent_peer_raises_no_further_events() {
+    let mut network = Network::new(NodeRole::Storage, None);
+    let (token, _) = network.establish_session();
+    let (table, poller) = (&mut network.storage, &network.pollers[0]);
+    table.apply_command(network.now, token, SessionCommand::Close);
+    let mut event_count = 0;
+    for _ in 0..20 {
+        table.flush(network.now);
+        let mut events = Vec::new();
+        poller.set_timer(Duration::from_micros(200)).unwrap();
+        poller.wait(&mut events).unwrap();
+        for event in events.into_iter().filter(|event| event.token == token) {
+            table.handle_socket_event(network.now, event);
+            event_count += 1;
+        }
+    }
+    assert!(event_count < 5, "event_count is {event_count}");
+}
