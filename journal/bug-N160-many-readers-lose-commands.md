@@ -18,3 +18,5 @@ of their time.
 
 **Open.** A reader gets a visible gap if the region logs more than that between two of its reads. Any bound on the leader's memory leaves such a case, unless
 readers may delay commands. `reader_loses_no_command_of_a_burst_that_exceeds_the_evicted_commands` is expected to fail.
+
+**Closed.** Replicas now retain the evicted commands on disk while a feed has readers; see [the history](account-history.md#feeds). The tests are in `feed_retention` and `change_readers`.

@@ -20,3 +20,5 @@ with 1 s, which doubles up to 7 s. A region that logs over 2 MiB within that tim
 - `polled_feed_has_no_gap_after_a_burst`
 
 **Cost.** A reader whose large set is suddenly deferred for over 1.5 s reconnects once, and the leader builds its abandoned set too (unmeasured).
+
+**Closed.** Replicas now retain the evicted commands on disk while a feed has readers; see [the history](account-history.md#feeds). The tests are in `feed_retention` and `change_readers`.

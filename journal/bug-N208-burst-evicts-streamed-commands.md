@@ -14,3 +14,5 @@ during a burst can still leave a gap, and so can polling `/feed`.
 **Test.** `change_readers::reader_loses_no_command_of_a_burst_that_exceeds_the_feed`.
 
 **Cost.** Two more copies of each command of a streamed region (unmeasured), and its last 8 s of evicted commands in memory.
+
+**Closed.** Replicas now retain the evicted commands on disk while a feed has readers; see [the history](account-history.md#feeds). The tests are in `feed_retention` and `change_readers`.
