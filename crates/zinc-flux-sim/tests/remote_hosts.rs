@@ -2,12 +2,25 @@
 
 mod timeline;
 
+use std::time::Duration;
+
 use rayon::prelude::*;
+use zinc_flux_sim::{Action, FaultPath, RecordDamage, Scenario};
 
 use self::timeline::{FAULT_START_MS, HOT_REGION, Timeline, format_fault, run_workload};
 
 const HOST_COUNT: u32 = 4;
 const SEED_COUNT: u64 = 24;
+/// The failures that compare a region with what its host or the register's client has observed.
+const OBSERVATION_FAILURE_PREFIXES: [&str; 7] = [
+    "link ",
+    "lost_transfer_count",
+    "duplicate_transfer_count",
+    "reordered_transfer_count",
+    "applied_before_durable_count",
+    "region 0: a read returned",
+    "region 0: the write of",
+];
 
 /// Calls `check` with the start and the result of a fault at a different phase for each seed. The hosts
 /// have the indexes 0 to 3, and the storage nodes 4 to 6.
@@ -114,4 +127,40 @@ fn hosts_keep_their_regions_when_a_storage_node_fails() {
             assert!(changes.is_empty(), "{kind} at {start_ms}: {changes:?}");
         });
     }
+}
+
+/// Storage may accept such a record, and its host's observations are then wrong. The audits are not.
+#[test]
+fn bit_errors_before_the_checksum_unbalance_no_audit_under_random_faults() {
+    let run_seed = |index: u64| {
+        let seed = 3 * index + 2;
+        let mut scenario = Scenario::generate(seed);
+        scenario.workload.players = None;
+        scenario
+            .actions
+            .retain(|(_, action)| !matches!(action, Action::ContestAccounts));
+        (scenario.has_traders, scenario.has_profiles, scenario.flood) = (false, false, None);
+        let duration = Duration::from_secs_f64(scenario.workload.run.duration_s);
+        for part in 0..4 {
+            let action = Action::DamageRecord(HOT_REGION, RecordDamage::BeforeChecksum);
+            scenario.actions.push((duration * part / 4, action));
+        }
+        let outcome = scenario.run().unwrap();
+        for failure in &outcome.failures {
+            let mut prefixes = OBSERVATION_FAILURE_PREFIXES.iter();
+            assert!(
+                prefixes.any(|prefix| failure.starts_with(prefix)),
+                "seed {seed}: {failure}"
+            );
+        }
+        [FaultPath::RecordDamaged, FaultPath::RecordRefused]
+            .map(|path| outcome.coverage.get_count(path))
+    };
+    let counts: Vec<_> = (0..150).into_par_iter().map(run_seed).collect();
+    let [damaged_count, refused_count] =
+        [0, 1].map(|index| counts.iter().map(|count| count[index]).sum::<u64>());
+    assert!(
+        refused_count > 50 && damaged_count > refused_count + 50,
+        "damaged_count is {damaged_count}, refused_count is {refused_count}"
+    );
 }

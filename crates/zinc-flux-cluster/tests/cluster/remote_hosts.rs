@@ -1,6 +1,7 @@
 //! Regions on remote hosts, when those fail or are replaced. Durations are in virtual time.
 
 mod corruption;
+mod host_core;
 mod idle_accounts;
 mod large_regions;
 mod sessions;
