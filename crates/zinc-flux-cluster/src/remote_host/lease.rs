@@ -302,15 +302,17 @@ impl HeldLease {
         (self.channel).send_message(context, HolderMessage::TickFailed { tick, is_hang });
     }
 
+    /// Returns when the host gives the lease up, unless it hears from a storage leader.
+    pub fn get_stall_deadline(&self) -> Option<Duration> {
+        Some(
+            self.channel.get_stall_time()? + STALL_TIMEOUT + self.channel.settings.commit_allowance,
+        )
+    }
+
     /// Does everything that is due, and returns the time at which more will be.
     pub fn advance(&mut self, context: &mut HostContext) -> Option<Duration> {
         let now = context.now.monotonic;
-        let stall_timeout = STALL_TIMEOUT + self.channel.settings.commit_allowance;
-        let stall_deadline = self
-            .channel
-            .get_stall_time()
-            .map(|time| time + stall_timeout);
-        self.is_recalled |= stall_deadline.is_some_and(|time| time <= now);
+        self.is_recalled |= self.get_stall_deadline().is_some_and(|time| time <= now);
         let is_recalled = self.is_recalled;
         (self.pager).release_result(self.writer.as_mut()?, self.channel.get_committed_sequence());
         let (writer, mut remote) = self.get_writer(context)?;
@@ -321,13 +323,9 @@ impl HeldLease {
         }
         let timeout = writer.get_next_timeout(now);
         self.announce_schedule(context);
-        let stall_deadline = self
-            .channel
-            .get_stall_time()
-            .map(|time| time + stall_timeout);
         let timeouts = [
             timeout,
-            stall_deadline.filter(|_| !is_recalled),
+            self.get_stall_deadline().filter(|_| !is_recalled),
             self.send_status(context),
         ];
         timeouts.into_iter().flatten().min()

@@ -74,22 +74,33 @@ impl HostedRegions {
             && time <= context.now.monotonic
         {
             self.timers.pop_first();
-            self.mark_dirty(region);
+            if let Some(entry) = self.entries.get_mut(&region) {
+                entry.timer.take_if(|timer| *timer == time);
+                self.mark_dirty(region);
+            }
         }
-        for region in self.dirty_regions.drain(..) {
+        for region in std::mem::take(&mut self.dirty_regions) {
             let entry = (self.entries.get_mut(&region)).expect("only this loop removes a region");
             entry.is_dirty = false;
             let timeout = entry.region.advance(context, condition);
-            let timeout = timeout.filter(|_| !entry.region.is_unused());
-            if let Some(time) = std::mem::replace(&mut entry.timer, timeout) {
-                self.timers.remove(&(time, region));
-            }
-            self.timers.extend(timeout.map(|time| (time, region)));
             if entry.region.is_unused() {
                 entry.region.abandon_region(context);
                 self.entries.remove(&region);
                 context.emit_event(region, HostEventKind::ReplicaRemoved);
             }
+            self.schedule_timer(region, timeout);
+        }
+    }
+
+    /// Makes `region` advance at `time` or earlier. An early timer is harmless, so ticks rarely move it.
+    pub fn schedule_timer(&mut self, region: RegionId, time: Option<Duration>) {
+        if let Some((entry, time)) = self.entries.get_mut(&region).zip(time)
+            && entry.timer.is_none_or(|timer| time < timer)
+        {
+            if let Some(timer) = entry.timer.replace(time) {
+                self.timers.remove(&(timer, region));
+            }
+            self.timers.insert((time, region));
         }
     }
 

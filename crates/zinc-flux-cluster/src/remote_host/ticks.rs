@@ -49,6 +49,8 @@ impl HostCore {
                 None
             }
         };
+        let stall_deadline = lease.get_stall_deadline();
+        self.regions.schedule_timer(region, stall_deadline);
         if result.is_none_or(|(_, requires_advance)| requires_advance) {
             self.regions.mark_dirty(region);
         }

@@ -41,7 +41,7 @@ pub struct TestHost {
     closed_connections: Vec<(u32, Connection)>,
     next_tick_times: BTreeMap<RegionId, Duration>,
     /// The number of each tick without an outcome.
-    unresolved_ticks: BTreeMap<CommitId, u64>,
+    pub unresolved_ticks: BTreeMap<CommitId, u64>,
     has_input: bool,
     /// Whether the process is stopped, as by SIGSTOP.
     pub is_paused: bool,

@@ -102,8 +102,10 @@ fn ticks_that_always_exceed_their_timeout_commit_from_the_second_on() {
     let cost = OPEN_TICK_TIMEOUT + Duration::from_secs(1);
     let results = [(); 3].map(|()| {
         let (host, tick) = cluster.open_tick(REGION_0);
+        let number = tick.get_tick();
         cluster.run_for(cost);
         let result = cluster.call_host(host, |core, now| core.commit_tick(now, tick.seal(cost)));
+        (cluster.fleet.hosts[host].unresolved_ticks).extend(result.map(|id| (id, number)));
         result.is_ok()
     });
     assert_eq!(results, [false, true, true]);
