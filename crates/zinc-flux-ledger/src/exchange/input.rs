@@ -67,7 +67,12 @@ impl Acknowledgement {
         })
         .expect("the totals were validated on receipt");
         match escrow.iter().copied().max().unwrap_or(0) {
-            units if units > MAX_ESCROW_BOUND || has_unsent_quantity => {
+            // The exchange refuses a later sequence, unless a remote host has sent another record than it applied.
+            units
+                if units > MAX_ESCROW_BOUND
+                    || has_unsent_quantity
+                    || self.sequence > sent.sequence =>
+            {
                 Err(HaltCause::AppliedExceedsSent)
             }
             1.. if self.sequence == sent.sequence => Err(HaltCause::CounterMismatch),
