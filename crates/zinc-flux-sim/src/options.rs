@@ -26,7 +26,7 @@ pub struct SimulationOptions {
     pub publishes_halo: bool,
     /// Whether two of three nodes treat every region as large, and apply its records in background jobs.
     pub uses_state_jobs: bool,
-    /// Whether some processes give even the smallest snapshots and records to background jobs, whose duration
+    /// Whether some processes give even the smallest snapshots, records and worlds to background jobs, whose duration
     /// ignores their size. Otherwise all use the runtime's thresholds.
     pub has_small_jobs: bool,
     /// The longest time that a remote host needs to become ready for an assigned region.

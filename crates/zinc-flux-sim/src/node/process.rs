@@ -75,7 +75,11 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         link_events: true,
         requires_region_ready: is_host && !environment.options.max_terrain_load_duration.is_zero(),
         // Every third node treats a few groups as many.
-        max_slice_group_count: if index % 3 == 1 { 4 } else { 512 },
+        max_slice_group_count: if has_small_jobs && index % 3 == 1 {
+            4
+        } else {
+            512
+        },
         max_whole_snapshot_bytes: environment.options.max_whole_snapshot_bytes,
         min_snapshot_job_bytes: match has_small_jobs {
             true => [usize::MAX, 0][index as usize % 2],
