@@ -24,13 +24,13 @@ A commit that fails ambiguously is repeated with the same bytes, so its only out
 | Compact the files that the glob reads | Replacing twelve files by one is not atomic: the glob sees entries twice or not at all, for as long as the archiver is down |
 | Publish only finished hours | The glob lags by an hour |
 | An index from account to batch | An active account is in every batch: 60,480 reads for three weeks |
-| Immutable batches for the glob, and merged runs for `history` | Chosen. It doubles the storage, to about 70 bytes per entry |
+| Immutable batches for the glob, and merged runs for `history` | Chosen. It doubles the storage, to about 75 bytes per entry |
 
 With 100 million entries in 60,480 batches, merging left 23 runs, and a lookup took 0.07-0.13 s. DuckDB took 11 s for the same account on the batches, and
 0.1 s when the entries were in 200 batches. Row groups of 65,536 rows with statistics on `account` made a page index unnecessary.
 
 Parquet is written through the column API, without Arrow, to keep the build short. A profile of generating and merging showed 19% in `memmove` and 15% in the reference
-counts of `ByteArray`. Buffers are now reserved; that gain was not measured alone. One archiver stored 900,000 entries/s before merges began, and 640,000 with them,
+counts of `ByteArray`. Buffers are now reserved; that gain was not measured alone. One archiver stored 900,000 entries/s before merges began, and 680,000 on average,
 on 1.1 cores. The limit is that one batch is sorted, encoded and committed at a time, on the thread that also merges.
 
 ## Cuts
