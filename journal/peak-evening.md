@@ -72,3 +72,4 @@ The collapse needs the full size, because the directory's and the registry's tra
 7. With the changes that answers 4 to 6 suggest, does the launch end, and does the world pass the checker with its faults? What is the largest gap then?
 8. With a complete registry at the start and budgets for hedges and evacuations, what limits the commands? Do direct connections cost less than the overlay?
 9. The 24 machines are saturated by the load itself. Does the whole workload pass on 48, with timeouts that follow the response time?
+10. Are its packed leaders the limit there? Do the accounts pass the checker, once a cut can be read from a former leader?

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a response reflects only committed records.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -206,6 +207,18 @@ impl From<RegionPeerRequest> for AnyRegionRequest {
 }
 
 impl AnyRegionRequest {
+    /// Returns the epoch and the bytes of the cut's snapshot that the request reads.
+    pub(crate) fn get_snapshot_range(&self) -> Option<(u64, Range<usize>)> {
+        match *self {
+            Self::Public(RegionRequest::ReadCutSnapshot { epoch }) => Some((epoch, 0..usize::MAX)),
+            Self::Public(RegionRequest::ReadCutSnapshotPart { epoch, offset }) => Some((
+                epoch,
+                offset..offset.saturating_add(MAX_SNAPSHOT_PART_BYTES),
+            )),
+            _ => None,
+        }
+    }
+
     /// Returns the epoch of the cut that the request takes or reads.
     pub(crate) fn get_cut_epoch(&self) -> Option<u64> {
         match *self {

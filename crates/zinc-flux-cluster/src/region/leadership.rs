@@ -12,7 +12,6 @@ use super::handover::Handover;
 use super::lease::LeaseManager;
 use super::local_context::LocalContext;
 use super::server::RegionServer;
-use super::snapshot_jobs::SnapshotJobs;
 use super::tick::TickError;
 use super::tick_outcomes::TickStart;
 use super::writer::RegionWriter;
@@ -173,7 +172,6 @@ impl Leadership {
         &mut self,
         context: &mut Context,
         state: &ReplicaState,
-        jobs: &mut SnapshotJobs,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) {
@@ -187,7 +185,7 @@ impl Leadership {
             }
             _ => {}
         }
-        if let Some(write) = (self.server).handle_request(context, state, jobs, reply_to, request) {
+        if let Some(write) = (self.server).handle_request(context, state, reply_to, request) {
             self.push_write(context, state, reply_to, write);
         }
     }

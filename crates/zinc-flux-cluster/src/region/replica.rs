@@ -330,13 +330,21 @@ impl Replica {
         let lacks_quantity = matches!(&request, AnyRegionRequest::Public(read)
             if read.find_unknown_quantity(self.state.get_quantities().len()).is_some());
         let is_served = request.is_served_in(self.state.get_phase()) && !lacks_quantity;
+        // A cut is committed, so any replica that retains it may answer. Only a leader can deny it.
+        if let Some((epoch, range)) = request.get_snapshot_range()
+            && ((is_served && self.leadership.is_some())
+                || (self.state.get_cut(epoch)).is_ok_and(|cut| cut.snapshot.is_some()))
+        {
+            if range.end < usize::MAX {
+                // A download in parts may outlast the retention.
+                (shared.cut_retention).renew_epoch(context.now.monotonic, epoch);
+            }
+            let read = SnapshotUse::Read(reply_to, range);
+            return (shared.snapshot_jobs).start_cut_job(context, &self.state, epoch, read);
+        }
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
-        if let AnyRegionRequest::Public(RegionRequest::ReadCutSnapshotPart { epoch, .. }) = request
-        {
-            (shared.cut_retention).renew_epoch(context.now.monotonic, epoch);
-        }
         if let AnyRegionRequest::Public(RegionRequest::Keyed(key, change)) = &request
             && matches!(**change, RegionRequest::ResumeTicks)
             && self.state.is_new_key(*key)
@@ -344,13 +352,7 @@ impl Replica {
             self.failures.clear_failures(context, region);
             leadership.set_pause_deadline(context, None);
         }
-        leadership.handle_request(
-            context,
-            &self.state,
-            &mut shared.snapshot_jobs,
-            reply_to,
-            request,
-        );
+        leadership.handle_request(context, &self.state, reply_to, request);
     }
 
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {

@@ -17,7 +17,6 @@ use super::delivery_sender::DeliverySender;
 use super::full_notices::FullNotices;
 use super::handover::Handover;
 use super::reads::{ReadQueue, answer_read, needs_confirmation};
-use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::writer::build_ledger_config;
 use super::writer_context::{DeferredResponse, DeferredResponses, OutgoingRecord, WriterStatus};
 use crate::clocks::GroupClock;
@@ -25,8 +24,8 @@ use crate::context::Context;
 use crate::event::HostEventKind;
 use crate::legacy::count_lossy_recoveries;
 use crate::message::{
-    AnyRegionRequest, ChangeCursor, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest,
-    RegionResponse, RegionStatus, RequestError, Response, TraceRequest, get_group_id,
+    AnyRegionRequest, ChangeCursor, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus,
+    RequestError, Response, TraceRequest, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -185,13 +184,17 @@ impl RegionServer {
         &mut self,
         context: &mut Context,
         state: &RegionState,
-        jobs: &mut SnapshotJobs,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) -> Option<AnyRegionRequest> {
         use AnyRegionRequest::{Peer, Public};
         match request {
-            Peer(RegionPeerRequest::ReadInitialCut) | Public(RegionRequest::GetStatus) => {
+            Peer(RegionPeerRequest::ReadInitialCut)
+            | Public(
+                RegionRequest::GetStatus
+                | RegionRequest::ReadCutSnapshot { .. }
+                | RegionRequest::ReadCutSnapshotPart { .. },
+            ) => {
                 unreachable!("the replica or its leadership answers this request")
             }
             Peer(RegionPeerRequest::TakeCut(marker, _)) if marker.epoch > state.get_epoch() => {
@@ -208,14 +211,6 @@ impl RegionServer {
                 self.send_response(context, state, reply_to, response);
             }
             // A committed cut or merge payload never changes, so even a deposed leader may report it.
-            Public(RegionRequest::ReadCutSnapshot { epoch }) => {
-                let read = SnapshotUse::Read(reply_to, 0..usize::MAX);
-                jobs.start_cut_job(context, state, epoch, read);
-            }
-            Public(RegionRequest::ReadCutSnapshotPart { epoch, offset }) => {
-                let range = offset..offset.saturating_add(MAX_SNAPSHOT_PART_BYTES);
-                jobs.start_cut_job(context, state, epoch, SnapshotUse::Read(reply_to, range));
-            }
             Peer(RegionPeerRequest::TakeCut(..) | RegionPeerRequest::ReadMergePayload)
             | Public(RegionRequest::SampleCells { .. }) => {
                 self.send_response(context, state, reply_to, DeferredResponse::Read(request));

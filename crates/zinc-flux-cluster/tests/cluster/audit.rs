@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_cluster::control::{ArchiveRecord, ControlRequest, ControlResponse};
-use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_cluster::{NodeId, RegionRequest, RegionResponse, Request, RequestError, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, Violation};
 use zinc_flux_ledger::{AccountId, Operation, RegionContents, RegionId, RegionState};
 
@@ -387,4 +387,35 @@ fn two_correct_clocks_misdate_no_audit() {
 #[should_panic(expected = "the audit is misdated by 3")]
 fn one_of_two_clocks_misdates_no_audit() {
     check_audit_date_with_two_clocks(-3600);
+}
+
+#[test]
+fn a_cut_is_readable_until_no_running_replica_retains_it() {
+    let mut cluster = start_world(6, 1);
+    let nodes = cluster.get_core(0).get_cluster_view().regions[&REGION_0]
+        .nodes
+        .clone();
+    let others = Vec::from_iter((0..6).map(NodeId).filter(|node| !nodes.contains(node)));
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let request = Request::Region(REGION_0, RegionRequest::ReadCutSnapshot { epoch });
+    let nodes = vec![others[0], others[1], nodes[0]];
+    let (origin, holder) = (others[2].0, nodes[2].0);
+    let move_request = ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes,
+    };
+    cluster
+        .execute_request(origin, Request::Control(move_request))
+        .unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.find_leader(REGION_0), Some(others[0].0));
+    let response = cluster.execute_request(origin, request.clone());
+    assert!(
+        matches!(response, Ok(Response::Region(RegionResponse::Snapshot(_)))),
+        "{response:?}"
+    );
+
+    cluster.kill_node(holder);
+    let error = cluster.execute_request(origin, request).unwrap_err();
+    assert!(matches!(error, RequestError::CutEvicted { .. }), "{error}");
 }

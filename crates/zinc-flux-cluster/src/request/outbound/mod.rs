@@ -2,6 +2,7 @@
 //!
 //! Invariant: a pending request has exactly one timer, no later than its deadline.
 
+mod cut_reads;
 mod protocol;
 mod response_delay;
 
@@ -82,6 +83,8 @@ struct PendingRequest {
     large_copy_number: Option<u32>,
     /// Whether `target` has reported the request as in progress since the latest timer.
     is_confirmed: bool,
+    /// Present once the leader has lacked the cut that the request reads.
+    untried_replicas: Option<Vec<NodeId>>,
 }
 
 impl PendingRequest {

@@ -23,6 +23,8 @@ use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_tran
 
 /// A larger request is sent to a target again only after that has answered a query with `Missing`.
 const MAX_REPEATED_BYTES: usize = 512;
+/// A follower that leaves this many reads of a cut unanswered is skipped.
+const MAX_REPLICA_ATTEMPT_COUNT: u32 = 3;
 
 /// Returns how much later `request`, of `byte_count` bytes, is retransmitted than an empty one.
 fn estimate_transfer_duration(
@@ -118,6 +120,7 @@ impl Context {
             target: None,
             large_copy_number: None,
             is_confirmed: false,
+            untried_replicas: None,
         };
         if let Some(group) = pending.get_group() {
             requests.by_group.insert((group, id));
@@ -173,6 +176,13 @@ impl Context {
             let is_first_redirect = pending.target.is_none() && pending.attempt_count == 1;
             // A target that holds the request is only slow, and searches would slow it further.
             let is_confirmed = std::mem::take(&mut pending.is_confirmed);
+            if pending.untried_replicas.is_some()
+                && pending.unanswered_count >= MAX_REPLICA_ATTEMPT_COUNT
+                && !is_confirmed
+            {
+                self.read_cut_from_next_replica(id);
+                continue;
+            }
             let target = pending.target.filter(|_| !is_confirmed);
             if let Some(group) = pending
                 .get_group()
@@ -221,6 +231,9 @@ impl Context {
         id: RequestId,
         mut result: RequestResult,
     ) {
+        if self.handle_missing_cut(from, id, &result) {
+            return;
+        }
         let requests = &mut self.outbound_requests;
         let Some(pending) = requests.pending.get_mut(&id) else {
             return;
@@ -317,7 +330,7 @@ impl Context {
         }
     }
 
-    fn transmit_request(&mut self, id: RequestId) {
+    pub(super) fn transmit_request(&mut self, id: RequestId) {
         let requests = &mut self.outbound_requests;
         if (requests.pending.get(&id))
             .is_some_and(|pending| pending.lease_end_time <= self.now.monotonic)
