@@ -86,7 +86,7 @@ fn names_the_cause_of_a_malformed_command() {
     let repeated_amount = [&[1, 0, 0, 0, b'x'][..], &[0; 8]].concat().repeat(2);
     let cases: [(&[u8], &str); 7] = [
         (&[4, 0], "ends within a field"),
-        (&[13], "no operation has tag 13"),
+        (&[14], "no operation has tag 14"),
         (&[0, 2], "location is 2"),
         (&[5, 2], "optional field is 2"),
         (&[5, 0, 1, 0, 0, 0, 0xff, 0], "invalid utf-8"),
