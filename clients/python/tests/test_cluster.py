@@ -35,11 +35,16 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 
 @pytest.fixture
-def cluster_path(tmp_path: Path) -> Iterator[Path]:
+def up_options() -> list[str]:
+    return []
+
+
+@pytest.fixture
+def cluster_path(tmp_path: Path, up_options: list[str]) -> Iterator[Path]:
     (tmp_path / "world.toml").write_text(WORLD)
     command = [os.environ.get("ZINC_FLUX", "zinc-flux"), "up", "world.toml", "--nodes", "3"]
     path = tmp_path / "zinc-flux-data" / "cluster.json"
-    with subprocess.Popen(command, cwd=tmp_path) as process:
+    with subprocess.Popen(command + up_options, cwd=tmp_path) as process:
         try:
             wait_until(lambda: path.exists() or process.poll() is not None)
             yield path
@@ -114,6 +119,13 @@ def test_streamed_reads_equal_plain_ones(client: zf.Client) -> None:
         "account_moved",
     ]
     assert client.read_state(0, "épée", account=1) == entries[0]
+
+
+@pytest.mark.parametrize("up_options", [["--hosts", "2"]])
+def test_lists_the_remote_hosts_that_run_the_regions(client: zf.Client) -> None:
+    wait_until(lambda: [host.region_count for host in client.list_hosts()] == [2, 2])
+    host_ids = {host.id for host in client.list_hosts()}
+    assert {region.host for region in client.list_regions()} == host_ids
 
 
 def test_lists_the_accounts_of_a_region_in_pages(client: zf.Client) -> None:

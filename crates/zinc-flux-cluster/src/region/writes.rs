@@ -35,7 +35,7 @@ use crate::request::ReplyTo;
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 /// Commands to a slower region never make the node batch, because streams would then wait for its ticks.
-const MIN_BATCHING_HZ: f64 = 20.0;
+pub(super) const MIN_BATCHING_HZ: f64 = 20.0;
 
 /// Takes a leader's writes from their arrival to the open record.
 pub(crate) struct WriteExecutor {

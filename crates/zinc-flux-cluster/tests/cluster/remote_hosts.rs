@@ -1,5 +1,6 @@
 //! Regions on remote hosts, when those fail or are replaced. Durations are in virtual time.
 
+mod assignment;
 mod corruption;
 mod host_core;
 mod idle_accounts;

@@ -117,7 +117,8 @@ impl PauseFinder {
                 self.acquisitions.push((term, time_us, node));
                 self.acquisitions.sort();
             }
-            RegionEvent::Released => self
+            // Events before the run all have time zero, which loses their order.
+            RegionEvent::Released if time_us > 0 => self
                 .leader_events
                 .push((time_us, LeaderEvent::Released { node })),
             _ => {}

@@ -134,6 +134,23 @@ testInEachBrowser("shows overload, throttled links and amounts", async (browserN
   );
 });
 
+testInEachBrowser("shows remote hosts, and regions without one", async (browserName, cluster) => {
+  const { token, nodes, hosts } = await cluster.startNodes(["--nodes=1", "--hosts=1"], SMALL_WORLD);
+  await visitDashboard(
+    browserName,
+    cluster,
+    `${nodes[0].http_url}/#token=${token}`,
+    async (dashboard) => {
+      await dashboard.waitForText("#hosts tr:nth-child(2)", /^host-0.*ready4/);
+      await dashboard.page.select("#overlay", "host");
+      await dashboard.waitForText("#overlay-legend", /^host-0$/);
+      for (const { pid } of hosts ?? []) process.kill(pid, "SIGKILL");
+      await dashboard.waitForText("#health .critical", /^4 regions without a host$/);
+      await dashboard.waitForText("#overlay-legend", /^no host$/);
+    },
+  );
+});
+
 testInEachBrowser("follows changes of the topology", async (browserName, cluster) => {
   const { token, nodes } = await cluster.startNodes(["--nodes=1"]);
   const records = [

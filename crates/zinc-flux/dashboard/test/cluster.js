@@ -13,7 +13,7 @@ import { promisify } from "node:util";
 /**
  * @import {TestContext} from "node:test"
  * @typedef {{pid: number, http_url: string, command: string[]}} ClusterNode
- * @typedef {{token: string, nodes: ClusterNode[]}} ClusterFile
+ * @typedef {{token: string, nodes: ClusterNode[], hosts?: {pid: number}[]}} ClusterFile
  */
 
 const PROGRAM = process.env.ZINC_FLUX ?? "zinc-flux";

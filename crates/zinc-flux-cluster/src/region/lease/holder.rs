@@ -27,6 +27,7 @@ use crate::region::local_context::LocalContext;
 use crate::region::server::RegionServer;
 use crate::region::write_queue::WriteQueue;
 use crate::region::writer_context::{OutgoingRecord, Urgency};
+use crate::region::writes::MIN_BATCHING_HZ;
 
 /// How long a lease survives without a session: after that has closed, and in a new leader's term.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -492,6 +493,10 @@ impl Holder {
             }
             let (reply_to, mut request) =
                 queue.pop(&mut LocalContext::new(context, server, state), true)?;
+            let command_count = request.get_commands().len();
+            if command_count > 0 && state.get_tick_rate().get_hz() >= MIN_BATCHING_HZ {
+                context.record_commands(reply_to, command_count);
+            }
             let id = (self.writes).add_write(now, reply_to, &mut request, &mut self.values);
             let is_resent = context.inbound_requests.is_resent(reply_to);
             self.channel.send_input(
