@@ -110,8 +110,8 @@ def record_history(arguments: argparse.Namespace) -> None:
         raise ValueError("--rolling-upgrade requires --upgrade-from and --nodes of at least 3")
     if arguments.salvage and (arguments.cluster or arguments.machines):
         raise ValueError("--salvage excludes --cluster and --machines")
-    if arguments.hosts and (arguments.cluster or arguments.upgrade_from or arguments.machines):
-        raise ValueError("--hosts excludes --cluster, --upgrade-from and --machines")
+    if arguments.hosts and (arguments.cluster or arguments.upgrade_from):
+        raise ValueError("--hosts excludes --cluster and --upgrade-from")
     if arguments.machines:
         if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
             raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")

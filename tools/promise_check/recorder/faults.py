@@ -184,7 +184,8 @@ class FaultInjector:
                     fault.nodes[0].send_signal(signal.SIGCONT)
                     time.sleep(fault.duration_s + 0.5)
             case name if isinstance(self._cluster, MachineCluster) and name in NETWORK_FAULTS:
-                with self._cluster.cut_paths(list_cut_paths(fault)):
+                paths = list_cut_paths(fault, self._cluster.list_host_machines())
+                with self._cluster.cut_paths(paths):
                     time.sleep(fault.duration_s + 1)
             case name if isinstance(self._cluster, MachineCluster) and name in CLOCK_FAULTS:
                 step_clocks(self._cluster, fault)
@@ -227,9 +228,11 @@ class FaultInjector:
         )
 
 
-def list_cut_paths(fault: Fault) -> list[tuple[int, int]]:
+def list_cut_paths(fault: Fault, host_machines: list[int]) -> list[tuple[int, int]]:
     """Returns the (sender, receiver) pairs whose packets a network fault drops."""
     node_ids = [node.node_id for node in fault.nodes]
+    for machine_id in host_machines:
+        node_ids.insert(fault.rng.randint(0, len(node_ids)), machine_id)
     if fault.name == "cut_path":
         node_ids = node_ids[:2]
     size = 1 if fault.name == "isolation" else fault.rng.randint(1, max(1, len(node_ids) - 1))

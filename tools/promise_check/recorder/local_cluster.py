@@ -26,11 +26,12 @@ def spawn_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]
         return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 
-def run_program(*words: object) -> None:
-    """Runs a program, and raises `ChildProcessError` with its output if it fails."""
+def run_program(*words: object) -> str:
+    """Runs a program and returns its output. Raises `ChildProcessError` if it fails."""
     process = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
     if process.returncode != 0:
         raise ChildProcessError(f"{words} exited with {process.returncode}: {process.stderr}")
+    return process.stdout
 
 
 class LocalProcess:

@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .local_cluster import LocalCluster, LocalNode, run_program
+from .local_cluster import LocalCluster, LocalNode, LocalProcess, run_program
 
 NAMESPACE_VARIABLE = "PROMISE_CHECK_IN_NAMESPACE"
 # No interface has this address, so the bridge's ports drop its frames without any error.
@@ -77,16 +77,18 @@ class MachineCluster(LocalCluster):
             node.start_process()
         if is_new:
             run_program(self.binary, "init", self.world, "--cluster", self.cluster_path)
+            self._create_hosts()
+        for host in self.hosts:
+            host.start_process()
 
     def _create_nodes(self) -> None:
         libraries = sorted(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         if not libraries:
             raise FileNotFoundError("--machines needs libfaketimeMT.so.1; install libfaketime")
-        create_network(self.node_count)
-        directories = ["--output-dir", self.directory, "--data-dir", self.directory]
-        run_program(
-            self.binary, "configure", *map(get_address, range(self.node_count)), *directories
-        )
+        create_network(self.node_count + self.host_count)
+        options = ["--output-dir", self.directory, "--data-dir", self.directory]
+        options += ["--role", "storage"] if self.host_count else []
+        run_program(self.binary, "configure", *map(get_address, range(self.node_count)), *options)
         (self.directory / "logs").mkdir()
         for entry in json.loads(self.cluster_path.read_text(encoding="utf-8"))["nodes"]:
             name = f"node-{entry['id']}"
@@ -102,6 +104,24 @@ class MachineCluster(LocalCluster):
             ]
             self.set_clock_offset(node, 0)
             self.nodes.append(node)
+
+    def _create_hosts(self) -> None:
+        if not self.host_count:
+            return
+        arguments = ("token", "create", "hosts", "--scope=host", "--cluster", self.cluster_path)
+        token = run_program(self.binary, *arguments).strip()
+        for index, machine_id in enumerate(self.list_host_machines()):
+            name, config_path = f"host-{index}", self.directory / "config" / "host.toml"
+            command = [self.binary, "host", "run", f"--config={config_path}", f"--name={name}"]
+            log_path = self.directory / "logs" / f"{name}.log"
+            host = LocalProcess(name, {"pid": None, "command": command}, log_path, self.history)
+            environment = ("env", f"ZINC_FLUX_HOST_TOKEN={token}")
+            host.command_prefix = [*get_namespace_prefix(machine_id), *environment]
+            self.hosts.append(host)
+
+    def list_host_machines(self) -> list[int]:
+        """Returns the IDs that the namespaces of the remote hosts have after those of the nodes."""
+        return list(range(self.node_count, self.node_count + self.host_count))
 
     def _get_clock_path(self, node: LocalNode) -> Path:
         return self.directory / f"clock-{node.node_id}"

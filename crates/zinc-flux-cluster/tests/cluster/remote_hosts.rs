@@ -2,10 +2,12 @@
 
 mod assignment;
 mod corruption;
+mod deployments;
 mod host_core;
 mod idle_accounts;
 mod large_regions;
 mod sessions;
+mod slow_hosts;
 mod storage_failover;
 
 use std::collections::BTreeMap;
