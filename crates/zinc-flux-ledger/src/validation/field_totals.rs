@@ -3,6 +3,7 @@
 //! Invariant: no check reads a cell, so its cost is independent of the region's size.
 
 use super::{ValidationError, check_entry};
+use crate::sign::Sign;
 use crate::{QuantityId, RegionState};
 
 #[derive(Clone, Copy, Default)]
@@ -10,8 +11,9 @@ struct FieldTotal {
     /// The field's total at its latest checkpoint.
     settled_units: i128,
     is_written: bool,
-    /// Whether the record has a source or sink whose cells only a later checkpoint of it can give.
-    awaits_checkpoint: bool,
+    /// The record's deferred sources minus its deferred sinks, modulo 2^64. Unless they cancel, a later
+    /// checkpoint of the record must give their cells.
+    deferred_units: u64,
 }
 
 pub(super) struct FieldTotals {
@@ -65,12 +67,15 @@ impl FieldTotals {
         &mut self,
         state: &RegionState,
         quantity: usize,
-        units: u128,
+        (sign, units): (Sign, u128),
         is_rewindable: bool,
     ) -> Result<(), ValidationError> {
         check_total(state, quantity, units.cast_signed())?;
         self.mark_written(quantity);
-        self.fields[quantity].awaits_checkpoint |= !is_rewindable && units != 0;
+        if !is_rewindable {
+            let deferred_units = &mut self.fields[quantity].deferred_units;
+            *deferred_units = sign.apply(*deferred_units, units as u64).0;
+        }
         Ok(())
     }
 
@@ -79,7 +84,7 @@ impl FieldTotals {
         let [unsettled_units, _] = state.fields.get_unsettled_units(quantity, &state.links);
         let field = &mut self.fields[quantity];
         field.settled_units = field.settled_units.wrapping_add(unsettled_units);
-        field.awaits_checkpoint = false;
+        field.deferred_units = 0;
     }
 
     /// Checks the totals that a cut would report.
@@ -95,7 +100,7 @@ impl FieldTotals {
         for quantity in self.written_quantities.drain(..) {
             let field = &mut self.fields[quantity];
             field.is_written = false;
-            check_entry(!field.awaits_checkpoint, "a source or sink without cells")?;
+            check_entry(field.deferred_units == 0, "a source or sink without cells")?;
             let [unsettled_units, pool_units] =
                 state.fields.get_unsettled_units(quantity, &state.links);
             let total = field.settled_units.wrapping_add(unsettled_units);

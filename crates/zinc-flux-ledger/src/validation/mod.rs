@@ -257,13 +257,13 @@ impl RecordCheck<'_> {
                 reason,
                 total,
                 is_rewindable,
-                ..
+                sign,
             } => {
                 self.check_reason(reason)?;
                 (self.field_totals).add_deferred_units(
                     self.state,
                     quantity,
-                    total,
+                    (sign, total),
                     is_rewindable,
                 )?;
             }

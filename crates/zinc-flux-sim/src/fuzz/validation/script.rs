@@ -71,6 +71,12 @@ pub(super) fn run_physics(tick: &mut OpenTick, random: &mut Rng) {
     // Some amounts need the greatest width, in which one wrong bit changes the sign.
     let amount = [random.u64(..400), 1 << 62][usize::from(random.u8(..16) == 0)];
     _ = apply_reason(tick, quantity, "rain", random.u32(..CELL_COUNT), &[amount]);
+    // Deferred sums that cancel need no checkpoint.
+    if random.u8(..4) == 0 {
+        let (quantity, cell) = (QuantityId(0), random.u32(..CELL_COUNT));
+        _ = tick.apply_deferred_sources(quantity, "rain", cell, &[7]);
+        _ = tick.apply_deferred_sinks(quantity, "rain", cell, &[7]);
+    }
     _ = tick.publish_halo(quantity);
     for link in tick.list_links() {
         if random.u8(..20) == 0 {
