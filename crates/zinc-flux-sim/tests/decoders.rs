@@ -47,7 +47,7 @@ fn damaged_messages_cause_no_panic() {
 
 #[test]
 fn damaged_session_messages_cause_no_panic() {
-    check_cluster_target(fuzz::fuzz_session, 60, 5_000);
+    check_cluster_target(fuzz::fuzz_session, 100, 5_000);
 }
 
 #[test]
