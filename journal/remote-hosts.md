@@ -132,6 +132,9 @@ still offers its epoch, and any leader whose log is past that answers it.
 **The first design lost events in a storage failover.** A record could commit without the old leader reporting its arrivals, and the host, which kept the region, had no reason to look for
 them. Each replica therefore retains the events of at least 64 records, and `Resumed` says which the host has. A leader that lacks some grants the region anew.
 
+**It also lost leases to audits.** A resent record could log a marker that only the old leader had seen, which the promise check met twice in 80 s. The leader now sends the host a checksummed
+summary of the markers that it forwards, and `Resumed` returns it.
+
 The standby of a region with a snapshot of 1 MiB or more follows the log all the time, in batches of 100 ms.
 
 ### Crashes
@@ -145,8 +148,9 @@ one host, but after two unrelated kills in a row innocent regions would resume o
 Ledger `RecordValidator` holds a clone of the state with every accepted record, in place of the leader's copy. [Its journal](record-validation.md) has the checks.
 After a refusal it is partly changed: the leader drops it, revokes the lease and counts a failure. Replicas log nothing of that record. A record from 128 KiB on, and the first
 one of a large region, is validated in a job that owns the validator (`lease/validation.rs`). Smaller ones take about 10 µs, less than the two wake-ups of a job.
+A job takes all waiting records. With one job per record, a region whose jobs ran later than its tick period never caught up, in 8 of 400 simulated seeds.
 
-A host answers only the writes that it was sent. Storage itself builds the receipts of deliveries and the results of cuts and traces, from the committed state.
+A host answers only the writes that it was sent, with one result per command. Storage itself builds the receipts of deliveries and the results of cuts and traces, from the committed state.
 
 An embedded leader has no use for validation, because the same process holds the replica.
 
@@ -157,4 +161,4 @@ A host holds packed pages without states, and reads a state from storage by its 
 ## Results
 
 `tests/cluster/remote_hosts.rs` asserts the targets in virtual time, with 1 ms per packet and per sync. It replaces the storage leader by a kill, a partition or a handover at every step of each
-transition, while commands arrive.
+transition, while commands arrive. [Performance](../docs/performance.md) has the pauses of real processes.
