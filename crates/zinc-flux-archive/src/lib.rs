@@ -8,6 +8,7 @@ pub mod history;
 mod lineage;
 mod location;
 mod manifest;
+mod progress_timeout;
 mod writer;
 
 pub use lineage::LineageError;

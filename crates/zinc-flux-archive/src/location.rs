@@ -18,8 +18,11 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use url::Url;
 
+use crate::progress_timeout::ProgressConnector;
+
 /// How long one request is repeated before its caller sees the error.
 const REQUEST_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const CONCURRENT_DELETION_COUNT: usize = 8;
 
 /// A failure of the store. It has no `source`, because the message includes every cause.
@@ -65,6 +68,9 @@ impl Location {
                 _ = provider.install_default();
                 let store = AmazonS3Builder::from_env()
                     .with_bucket_name(url.host_str().context(expectation)?)
+                    .with_http_connector(ProgressConnector {
+                        idle_timeout: IDLE_TIMEOUT,
+                    })
                     .with_retry(RetryConfig {
                         retry_timeout: REQUEST_RETRY_TIMEOUT,
                         ..RetryConfig::default()
