@@ -15,6 +15,7 @@ from pathlib import Path
 
 import httpx
 import pytest
+from throttling_proxy import start_throttling_proxy
 
 import zinc_flux as zf
 
@@ -295,3 +296,13 @@ def test_adds_closes_and_removes_a_region(client: zf.Client) -> None:
     with pytest.raises(zf.ApiError, match="never reused"):
         client.add_regions([zf.NewRegion(region, 1, 1)], reason="dungeon")
     assert client.run_audit().verdict == "balanced"
+
+
+def test_a_slow_command_and_a_slow_reply_outlast_the_ping_timeout(cluster_path: Path) -> None:
+    file, value = json.loads(cluster_path.read_bytes()), bytes(64 << 10)
+    with (
+        start_throttling_proxy(file["nodes"][0]["http_url"]) as url,
+        zf.Client(url, file["token"], routes_to_leaders=False) as client,
+    ):
+        client.execute_command(0, [zf.Put("map", value)])
+        assert client.read_state(0, "map").value == value

@@ -223,6 +223,10 @@ impl Connection {
             while let Some(body) = binary::find_body(&bytes[length..]) {
                 length += binary::LENGTH_BYTES + body.len();
             }
+            if length == 0 {
+                // The answer to a ping cannot overtake the reply that is arriving.
+                self.send_event(ConnectionEvent::Alive);
+            }
             self.report_replies(&bytes.split_to(length).freeze())?;
         }
     }

@@ -21,7 +21,6 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
-use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{Scope, WORLD_HEADER};
 
 use super::buffer_quota::BufferReservation;
@@ -33,8 +32,8 @@ use super::session::{ServerState, Session};
 /// of large responses cannot block commands.
 pub(super) const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
 
-/// An upload, whose size is that of a region, has `io_timeout_ms` for each part of this size.
-const UPLOAD_STEP_BYTES: usize = 64 << 10;
+/// A body has `io_timeout_ms` for each part of this size.
+const BODY_STEP_BYTES: usize = 64 << 10;
 
 /// A larger body for an endpoint of the `read` scope takes only spare memory. With the default
 /// limits, a body of this size on every connection takes a quarter of `max_buffered_bytes`.
@@ -156,8 +155,7 @@ impl AdmissionPolicy {
                     drop(reservation);
                     reservation = self.reserve_body(session, length)?;
                 }
-                let is_upload = self.max_body_bytes > MAX_BODY_BYTES;
-                if is_upload && length / UPLOAD_STEP_BYTES > bytes.len() / UPLOAD_STEP_BYTES {
+                if length / BODY_STEP_BYTES > bytes.len() / BODY_STEP_BYTES {
                     deadline = Instant::now() + io_timeout;
                 }
                 bytes.extend_from_slice(&chunk);
@@ -169,7 +167,7 @@ impl AdmissionPolicy {
 
 fn create_timeout_error(io_timeout: Duration) -> ApiError {
     let detail = format!(
-        "the body did not arrive within io_timeout_ms {}",
+        "neither the end of the body nor {BODY_STEP_BYTES} further bytes arrived within io_timeout_ms {}",
         io_timeout.as_millis()
     );
     ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)

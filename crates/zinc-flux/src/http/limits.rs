@@ -27,8 +27,8 @@ pub struct HttpLimits {
     /// The bytes of unanswered request bodies, and separately of unsent responses. A token that has
     /// used up its share of them gets status 503.
     pub max_buffered_bytes: NonZeroU32,
-    /// A client that takes longer to send headers or a body, or reads nothing for this long, is
-    /// disconnected.
+    /// A client that takes longer to send headers or 64 KiB of a body, or reads nothing for this
+    /// long, is disconnected.
     pub io_timeout_ms: NonZeroU32,
 }
 

@@ -29,6 +29,9 @@ use crate::http::session::Session;
 /// default limits, one token then cannot fill the node's queue for that.
 const WAITING_COMMAND_BYTES: usize = 16 << 10;
 const DIRECTORY_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The client's ping cannot overtake a message, so one that is still arriving gets an empty reply
+/// this often. It is shorter than the time after which the clients consider a ping overdue.
+const PROGRESS_REPLY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Input {
     pub output: SharedOutput,
@@ -46,6 +49,8 @@ pub(super) struct Input {
     /// Messages that are not decoded yet, and the start of an incomplete one.
     bytes: Vec<u8>,
     has_messages: bool,
+    /// When the incomplete message began or last got an empty reply.
+    progress_time: Option<Instant>,
     /// The memory of `bytes`.
     reservation: Option<BufferReservation>,
 }
@@ -65,6 +70,7 @@ impl Input {
             next_index: 0,
             has_messages: encoding.has_message(&bytes, 0),
             bytes,
+            progress_time: None,
             reservation: None,
         }
     }
@@ -126,10 +132,27 @@ impl Input {
             let access = self.check_access();
             decoder.update_registry(self.session.get_registry().0);
             self.decode_messages(access, replies, decoder, batches);
+            self.progress_time = None;
+        } else if self.previous_read_bytes > 0 {
+            self.report_progress(replies);
         }
         if self.reserve_buffer().is_err() {
             self.output.lock().close_stream();
         }
+    }
+
+    fn report_progress(&mut self, replies: &Arc<ReplyQueue>) {
+        let now = Instant::now();
+        if now >= *self.progress_time.get_or_insert(now) + PROGRESS_REPLY_INTERVAL {
+            self.progress_time = Some(now);
+            self.send_empty_reply(replies);
+        }
+    }
+
+    fn send_empty_reply(&self, replies: &Arc<ReplyQueue>) {
+        replies.send_replies(&self.output, |output| {
+            output.push_reply(&StreamReply::default())
+        });
     }
 
     fn reserve_buffer(&mut self) -> ApiResult<()> {
@@ -185,9 +208,7 @@ impl Input {
                 break;
             };
             if body.is_empty() {
-                replies.send_replies(&self.output, |output| {
-                    output.push_reply(&StreamReply::default())
-                });
+                self.send_empty_reply(replies);
                 continue;
             }
             let index = self.next_index;

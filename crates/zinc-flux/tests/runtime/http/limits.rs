@@ -485,7 +485,7 @@ async fn stalled_bodies_of_several_tokens_do_not_block_the_commands_of_another()
 }
 
 #[tokio::test]
-async fn only_an_upload_that_progresses_outlasts_the_io_timeout() {
+async fn only_a_body_that_progresses_outlasts_the_io_timeout() {
     const STEP_COUNT: usize = 120;
     let cluster = HttpCluster::start_with_config(1, |http| {
         http.limits.io_timeout_ms = NonZeroU32::new(5000).unwrap();
@@ -512,6 +512,7 @@ async fn only_an_upload_that_progresses_outlasts_the_io_timeout() {
         send_slowly("PUT /v1/world/creation", 64 << 10),
         send_slowly("PUT /v1/world/creation", 1),
         send_slowly("POST /v1/commands", 16 << 10),
+        send_slowly("POST /v1/commands", 1),
     );
-    assert_eq!(statuses, (Some(400), Some(408), Some(408)));
+    assert_eq!(statuses, (Some(400), Some(408), Some(400), Some(408)));
 }

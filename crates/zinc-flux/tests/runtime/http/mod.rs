@@ -11,6 +11,7 @@ mod metrics;
 mod read_stream;
 mod reads;
 mod retries;
+mod slow_paths;
 mod stream;
 mod subscriptions;
 
