@@ -28,13 +28,15 @@ TIMEOUT_S = 60
 RETRY_AFTER_MS = 20
 # A mock node's status for 503 with the code `overloaded`.
 OVERLOADED = 599
+# Likewise for `account_unresolved`.
+UNRESOLVED = 598
 
 
 def create_result(status: int) -> dict[str, object]:
     if status == 200:
         return {"applied": {"tick": 1, "outputs": []}}
-    if status == OVERLOADED:
-        return {"problem": {"status": 503, "code": "overloaded", "detail": "test"}}
+    if code := {OVERLOADED: "overloaded", UNRESOLVED: "account_unresolved"}.get(status):
+        return {"problem": {"status": 503, "code": code, "detail": "test"}}
     if status == 429:
         problem = {"status": status, "code": "not_admitted", "detail": "test"}
         return {"problem": problem | {"retry_after_ms": RETRY_AFTER_MS}}

@@ -17,6 +17,8 @@ import { CONNECT_TIMEOUT_MS, readError, type Transport } from "./transport.js";
 
 /** A connection with unanswered attempts is pinged after this much silence. */
 export const MIN_SILENCE_MS = 100;
+/** A node that is short of CPU answers a ping within this time. */
+const MAX_PING_DELAY_MS = 400;
 const PING = encodeUint32(0);
 const [APPLIED_TAG, PROBLEM_TAG, LEADER_TAG, VALUE_TAG] = [0, 1, 2, 3];
 /** A proxy that does not support upgrades answers with none of these, and with no server error. */
@@ -130,6 +132,10 @@ export class Connection {
       this.#sentAttempts.set(this.#sentCount++, attempt);
     }
     this.#socket?.write(messages, "latin1");
+  }
+
+  isPingOverdue(time: number): boolean {
+    return this.isPinged && time - this.activityTime >= MIN_SILENCE_MS + MAX_PING_DELAY_MS;
   }
 
   /** Pings a stream that owed a reply until `time`, and closes a dead one. */

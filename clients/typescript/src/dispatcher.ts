@@ -14,6 +14,7 @@ import { Pool } from "./pool.js";
 import { Region, type RegionContext } from "./region.js";
 import { parseNodeUrl } from "./settings.js";
 import type { Transport } from "./transport.js";
+import { HedgeBudget } from "./window.js";
 
 const BUSY_CHECK_INTERVAL_MS = 20;
 const IDLE_CHECK_INTERVAL_MS = 2000;
@@ -23,6 +24,7 @@ const RESERVE_DIVISOR = 64;
 export class Dispatcher implements RegionContext {
   readonly transport: Transport;
   readonly pool: Pool;
+  readonly hedgeBudget = new HedgeBudget();
   pendingCount = 0;
   readonly #regions = new Map<number, Region>();
   /** The regions that have had requests since the last check. */
@@ -119,7 +121,7 @@ export class Dispatcher implements RegionContext {
     this.#isCheckDue = false;
     this.pool.checkConnections(dueTime);
     for (const region of this.#busyRegions) {
-      region.checkSilence(dueTime);
+      region.checkSilence(dueTime, now);
       region.sendRequests(now);
       region.repeatStragglers(now);
       if (region.pendingCount === 0) this.#busyRegions.delete(region);

@@ -103,6 +103,11 @@ export class Pool {
     return true;
   }
 
+  /** Returns whether the node at `url` has no stream, or has left a ping unanswered until `time`. */
+  isPingOverdue(url: string, time: number): boolean {
+    return this.#mainConnections.get(url)?.isPingOverdue(time) ?? true;
+  }
+
   /** Pings the streams that were silent until `time`, and closes the dead and the idle ones. */
   checkConnections(time: number): void {
     for (const connection of this.#listConnections()) {

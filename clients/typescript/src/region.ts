@@ -18,7 +18,7 @@ import { type Attempt, buildMessage, type PendingRequest } from "./pending.js";
 import type { Pool } from "./pool.js";
 import { Queue } from "./queue.js";
 import type { Transport } from "./transport.js";
-import { Window } from "./window.js";
+import { type HedgeBudget, Window } from "./window.js";
 
 /** A region counts as silent after this multiple of its latest reply time. */
 const SILENCE_MULTIPLE = 3;
@@ -35,6 +35,7 @@ const OVERLOAD_DURATION_MS = 1000;
 export interface RegionContext {
   readonly transport: Transport;
   readonly pool: Pool;
+  readonly hedgeBudget: HedgeBudget;
   /** The number of requests in all regions. */
   pendingCount: number;
   scheduleRegion(region: Region): void;
@@ -150,9 +151,12 @@ export class Region {
   ): void {
     const isRefused = problem?.status === 429;
     const isOverloaded = problem?.code === "overloaded";
-    // An overloaded leader is still the best node. If it is cut off, the silence shows that.
-    if (!isRefused && (!isOverloaded || this.#isSilent(now)) && url === this.#target) {
-      this.#hasTargetFailed = true;
+    // A leader that is overloaded or waits for the registry is still the best node. If it is cut
+    // off, the silence shows that.
+    const isFromLeader = isOverloaded || problem?.code === "account_unresolved";
+    if (!isRefused && url === this.#target) {
+      this.#hasTargetFailed ||=
+        !isFromLeader || (this.#isSilent(now) && this.#context.hedgeBudget.takeToken(now));
     }
     if (request.attempts.length > 0 && !isRefused) return;
     request.abandonAttempts();
@@ -196,9 +200,17 @@ export class Region {
     return time - this.#silenceStart >= Math.min(limitMs, maxSilenceMs);
   }
 
-  /** Fails the target if the region was silent until `time`. */
-  checkSilence(time: number): void {
-    if (this.#sentRequests.size > 0 && this.#isSilent(time)) this.#hasTargetFailed = true;
+  /**
+   * Fails the target if the region was silent until `time`. Beyond the budget, the node must be
+   * silent too, or the region for its longest timeout.
+   */
+  checkSilence(time: number, now: number): void {
+    if (this.#sentRequests.size === 0 || !this.#isSilent(time)) return;
+    const { hedgeBudget, pool, transport } = this.#context;
+    this.#hasTargetFailed ||=
+      pool.isPingOverdue(this.#target, time) ||
+      time - this.#silenceStart >= transport.settings.maxSilenceMs ||
+      hedgeBudget.takeToken(now);
   }
 
   #changeTarget(now: number): void {

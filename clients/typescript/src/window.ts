@@ -33,3 +33,25 @@ export class Window {
     this.#length = Math.min(this.#length + increment, MAX_LENGTH);
   }
 }
+
+/** It covers the regions that the loss of a zone makes silent at once. */
+const HEDGE_CAPACITY = 256;
+const HEDGES_PER_MS = 8 / 1000;
+
+/**
+ * Limits how often a client leaves a silent region's node that still answers pings. That node is
+ * either cut off from its peers, which is rare, or slow, and then other nodes only add load.
+ */
+export class HedgeBudget {
+  #tokenCount = 0;
+  #refillTime = -Infinity;
+
+  takeToken(now: number): boolean {
+    const refillCount = (now - this.#refillTime) * HEDGES_PER_MS;
+    this.#tokenCount = Math.min(this.#tokenCount + refillCount, HEDGE_CAPACITY);
+    this.#refillTime = now;
+    if (this.#tokenCount < 1) return false;
+    this.#tokenCount--;
+    return true;
+  }
+}

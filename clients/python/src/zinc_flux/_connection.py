@@ -14,7 +14,7 @@ import operator
 import ssl
 import time
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable
+from collections.abc import AsyncIterator, Collection, Iterable
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -33,12 +33,16 @@ from .models import BatchResponse, BatchSuccess, CommandResult, Problem
 # A connection with unanswered commands is pinged after this much silence, and later closed.
 MIN_SILENCE_S = 0.1
 MAX_SILENCE_S = 2
+# A node that is short of CPU answers a ping within this time.
+_MAX_PING_DELAY_S = 0.4
 # A connection to a host name may take this long, which exceeds the system's default timeouts of two
 # silent name servers. Meanwhile its commands also go to other nodes.
 _NAMED_CONNECT_TIMEOUT_S = 12
 # Shorter than the server's idle timeout, so that the client closes idle connections first.
 _IDLE_TIMEOUT_S = 20
 _READ_BUFFER_BYTES = 256 << 10
+# The write timeout applies to each part of a batch of this size.
+_WRITE_CHUNK_BYTES = 64 << 10
 _MAX_BATCH_COMMAND_COUNT = 1024
 # A node also stops reading a stream that has this many unanswered gets.
 _MAX_BATCH_GET_COUNT = 256
@@ -242,6 +246,12 @@ class Connection:
     def is_open(self) -> bool:
         return self._task is not None or any(each.is_open() for each in self._overflow_regions)
 
+    def is_ping_overdue(self, now: float) -> bool:
+        """Returns whether the connection is closed, or has left a ping unanswered for too long."""
+        return self._task is None or (
+            self.is_suspected and now - self._activity_time >= _MAX_PING_DELAY_S
+        )
+
     def check_silence(self, now: float) -> None:
         """Pings a silent node, and closes the connection if it is dead or idle."""
         for connection in self._overflow_regions:
@@ -375,7 +385,11 @@ class Connection:
         body = b'{"commands":[%b]}' % b",".join(lines.values())
         error: Exception = ConnectionError("the batch lacks some results")
         try:
-            response = await self._http_client.post(f"{self.url}/v1/commands", content=body)
+            response = await self._http_client.post(
+                f"{self.url}/v1/commands",
+                content=_split_body(body),
+                headers={"Content-Length": str(len(body))},
+            )
             results = parse_response(BatchResponse, response).results
             for index, result in zip(lines, results, strict=False):
                 outcome = result.applied if isinstance(result, BatchSuccess) else result.problem
@@ -383,6 +397,11 @@ class Connection:
         except ATTEMPT_ERRORS as cause:
             error = cause
         self._finish_attempts(table, lines, error)
+
+
+async def _split_body(body: bytes) -> AsyncIterator[bytes]:
+    for offset in range(0, len(body), _WRITE_CHUNK_BYTES):
+        yield body[offset : offset + _WRITE_CHUNK_BYTES]
 
 
 def _has_host_name(url: str) -> bool:

@@ -30,7 +30,7 @@ from ._transport import (
     parse_response,
     validate_url,
 )
-from ._window import Window
+from ._window import HedgeBudget, Window
 from .errors import ApiError, ClientClosedError, OutcomeUnknownError, ZincFluxError
 from .models import CommandResult, Problem
 
@@ -44,6 +44,9 @@ _MAX_PROBE_BYTES = 2 << 10
 # Beyond this many failures, a region's replicas may be outdated even though they answer pings.
 _MAX_REPLICA_FAILURE_COUNT = 12
 _MAX_SCAN_LENGTH = 4096
+# A leader that is overloaded or waits for the registry is still the best node. If it is cut off,
+# the silence shows that.
+_LEADER_CODES = frozenset({"overloaded", "account_unresolved"})
 # The delay after a refusal that states none.
 _DEFAULT_REFUSAL_DELAY_S = 0.025
 # A region counts as overloaded for this time after a `not_admitted`.
@@ -161,6 +164,7 @@ class Dispatcher:
         self._regions: dict[int, _Region] = {}
         # The regions that have had commands since the last check.
         self._busy_regions: dict[int, _Region] = {}
+        self._hedge_budget = HedgeBudget()
         self._default_url = random.choice(settings.urls)
         self._replica_urls: dict[int, list[str]] = {}
         self._route_task: asyncio.Task[None] | None = None
@@ -376,10 +380,15 @@ class Dispatcher:
         command.urls = tuple(other for other in command.urls if other != url)
         problem = error.problem if isinstance(error, ApiError) else None
         is_refused = problem is not None and problem.status == httpx.codes.TOO_MANY_REQUESTS
-        # An overloaded leader is still the best node. If it is cut off, the silence shows that.
         is_overloaded = problem is not None and problem.code == "overloaded"
-        has_node_failed = not is_refused and (not is_overloaded or region.is_silent(now))
-        if region.target.url == url and has_node_failed:
+        is_from_leader = problem is not None and problem.code in _LEADER_CODES
+        if (
+            region.target.url == url
+            and not is_refused
+            and (
+                not is_from_leader or (region.is_silent(now) and self._hedge_budget.take_token(now))
+            )
+        ):
             self._change_target(now, region)
         if command.urls and not is_refused:
             return None
@@ -466,7 +475,16 @@ class Dispatcher:
         for connection in list(self._connections.values()):
             connection.check_silence(due_time)
         for region in list(self._busy_regions.values()):
-            if region.has_open_attempts() and region.is_silent(due_time):
+            # Beyond the budget, the node must be silent too, or the region for its longest timeout.
+            if (
+                region.has_open_attempts()
+                and region.is_silent(due_time)
+                and (
+                    region.target.is_ping_overdue(due_time)
+                    or due_time - region.silence_start >= MAX_SILENCE_S
+                    or self._hedge_budget.take_token(now)
+                )
+            ):
                 self._change_target(now, region)
             self._repeat_stragglers(now, region)
             self._send_queued_commands(now, region)
