@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 
 use crate::error::{DATA_DIRECTORY, IoContext, read_stored_file};
 use crate::file_system::{AlignedBuffer, measure_sector_bytes};
-use crate::{FileSystem, IoError, OpenError, StorageConfig};
+use crate::{FileSystem, IoError, OpenError, StorageConfig, WritableFile};
 
 /// The format of a data directory until a later one is activated. Opening a directory of an earlier
 /// version upgrades it.
@@ -34,15 +34,32 @@ pub(crate) fn compute_checksum_seed(config: &StorageConfig) -> u32 {
     crc32fast::hash(&encode_identity(config, 1))
 }
 
+pub(crate) fn open_temporary_identity(
+    file_system: &dyn FileSystem,
+) -> Result<Box<dyn WritableFile>, IoError> {
+    let name = TEMPORARY_IDENTITY_FILE;
+    file_system.open_file(name).with_operation("create", name)
+}
+
 pub(crate) fn write_identity(
     file_system: &dyn FileSystem,
+    config: &StorageConfig,
+    format_version: u8,
+) -> Result<(), IoError> {
+    let file = open_temporary_identity(file_system)?;
+    replace_identity(file_system, file, config, format_version)
+}
+
+/// `file` is a result of [`open_temporary_identity`]. It needs no further descriptor.
+pub(crate) fn replace_identity(
+    file_system: &dyn FileSystem,
+    mut file: Box<dyn WritableFile>,
     config: &StorageConfig,
     format_version: u8,
 ) -> Result<(), IoError> {
     let mut contents = encode_identity(config, format_version);
     contents.put_u32_le(crc32fast::hash(&contents));
     let name = TEMPORARY_IDENTITY_FILE;
-    let mut file = file_system.open_file(name).with_operation("create", name)?;
     let sector_bytes = measure_sector_bytes(&mut *file, 0).with_operation("write", name)?;
     file.write_at(
         0,

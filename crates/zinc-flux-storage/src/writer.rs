@@ -13,7 +13,7 @@ use crate::batch::LogEnd;
 use crate::end_file::{EndFile, EndSlots};
 use crate::error::{DATA_DIRECTORY, IoContext, is_out_of_descriptors};
 use crate::file_system::{AlignedBuffer, get_zeros, measure_sector_bytes};
-use crate::identity::{compute_checksum_seed, write_identity};
+use crate::identity::{compute_checksum_seed, open_temporary_identity, replace_identity};
 use crate::{FileSystem, IoError, StorageConfig, WritableFile, WriteBatch, WriteError};
 
 /// Size of one zero-filling write, small enough not to delay commits on the same device.
@@ -72,6 +72,8 @@ pub struct WalWriter {
     config: StorageConfig,
     /// The version in the identity file.
     pub(crate) format_version: u8,
+    /// It is open while a later format is supported, because an activation cannot wait for a descriptor.
+    next_identity: Option<Box<dyn WritableFile>>,
     checksum_seed: u32,
     sector_bytes: usize,
     layout: SegmentLayout,
@@ -137,6 +139,9 @@ impl WalWriter {
             )
         };
         let end_file = config.refuse_corruption.then(open_end_file).transpose()?;
+        let next_identity = (format_version < config.max_format_version)
+            .then(|| open_temporary_identity(&*file_system))
+            .transpose()?;
         let segments = &layout.used_segments;
         Ok(Self {
             next_segment_number: segments
@@ -149,6 +154,7 @@ impl WalWriter {
             file_system,
             config,
             format_version,
+            next_identity,
             layout,
             file,
             file_name,
@@ -184,7 +190,10 @@ impl WalWriter {
             batch.number
         );
         if batch.format_version > self.format_version {
-            write_identity(&*self.file_system, &self.config, batch.format_version)?;
+            let file_system = &*self.file_system;
+            let file = (self.next_identity.take())
+                .map_or_else(|| open_temporary_identity(file_system), Ok)?;
+            replace_identity(file_system, file, &self.config, batch.format_version)?;
             self.format_version = batch.format_version;
         }
         batch.preallocated_bytes = self.poll_background_task()?;

@@ -58,3 +58,18 @@ fn no_power_loss_exposes_a_later_entry_to_an_earlier_release() {
     }
     assert!(accepted_count > 0 && refused_count > 0);
 }
+
+#[test]
+fn an_activation_needs_no_free_descriptor() {
+    let disk = SimulatedFileSystem::new();
+    let (mut wal, mut writer, _) = open_disk(&disk, NEXT_VERSION).unwrap();
+    disk.set_out_of_descriptors(true);
+    wal.raise_format_version(NEXT_VERSION);
+    wal.append_entry(0, 1, 1, 0, &[NEXT_VERSION]);
+    writer.write_batch(&mut wal.take_batch().unwrap()).unwrap();
+    drop(writer);
+    disk.set_out_of_descriptors(false);
+    disk.lose_power(&mut fastrand::Rng::with_seed(0));
+    let (wal, ..) = open_disk(&disk, NEXT_VERSION).unwrap();
+    assert_eq!(wal.get_format_version(), NEXT_VERSION);
+}

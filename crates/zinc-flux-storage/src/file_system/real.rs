@@ -146,7 +146,13 @@ impl FileSystem for RealFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(self.resolve_directory()?)?.sync_all()
+        let path = self.resolve_directory()?;
+        let lock = (self.lock.lock().unwrap_or_else(PoisonError::into_inner).1).upgrade();
+        // The process may have no descriptor besides that of the lock.
+        match lock {
+            Some(directory) => directory.sync_all(),
+            None => File::open(path)?.sync_all(),
+        }
     }
 
     fn spawn_task(&self, task: Box<dyn FnOnce() + Send>) -> io::Result<()> {
