@@ -62,6 +62,7 @@ pub(super) struct Agent {
     shared_view_reset_time: Duration,
     pub required_groups: RequiredGroups,
     is_stopping: bool,
+    is_reserved: bool,
     has_started_regions: bool,
 }
 
@@ -85,6 +86,7 @@ impl Agent {
             shared_view_reset_time: Duration::ZERO,
             required_groups: RequiredGroups::default(),
             is_stopping: false,
+            is_reserved: false,
             has_started_regions: false,
         }
     }
@@ -117,6 +119,13 @@ impl Agent {
         self.next_report_time = self
             .next_report_time
             .min(context.now.monotonic + CHANGE_REPORT_DELAY);
+    }
+
+    /// Records whether a check has approved the restart of this process.
+    pub fn set_reserved(&mut self, context: &Context, is_reserved: bool) {
+        if std::mem::replace(&mut self.is_reserved, is_reserved) != is_reserved {
+            self.schedule_report(context);
+        }
     }
 
     pub fn begin_shutdown(&mut self, context: &mut Context) {
@@ -311,6 +320,7 @@ impl Agent {
             view_version: self.cache.view.version,
             boot_id: self.boot_id,
             is_stopping: self.is_stopping,
+            is_reserved: self.is_reserved,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
             needs_departures: !self.required_groups.has_all_departures,

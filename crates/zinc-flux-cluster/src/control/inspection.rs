@@ -170,22 +170,28 @@ impl Control {
         let mut check = check_restart(&observations, view, node);
         check.blockers.splice(..0, blockers);
         let partners = list_live_partners(&observations, view, node);
-        if !check.blockers.is_empty() || partners.is_empty() {
+        let is_live = observations.get_live_report(node).is_some();
+        if !check.blockers.is_empty() || (partners.is_empty() && !is_live) {
             return Ok(Some(ControlResponse::RestartCheck(check)));
         }
         let boot_ids = (partners.iter().chain([&node]))
             .filter_map(|&node| Some((node, observations.get_live_report(node)?.boot_id)))
             .collect();
+        let pending = PendingCheck {
+            intent,
+            check,
+            boot_ids,
+        };
+        if partners.is_empty() {
+            // A move could give the node a partner.
+            return self.begin_reservation(context, pending);
+        }
         self.operations.start_broadcast(
             context,
             &partners,
             &PeerRequest::SyncDisk,
             SYNC_TIMEOUT,
-            BroadcastPurpose::CheckDisks(PendingCheck {
-                intent,
-                check,
-                boot_ids,
-            }),
+            BroadcastPurpose::CheckDisks(pending),
         );
         Ok(None)
     }

@@ -120,6 +120,9 @@ impl Control {
         if self.freeze.get_active().is_some() {
             return self.spread_freeze(context);
         }
+        let is_reserved =
+            (self.reservations).is_reserved(context.now.monotonic, context.config.node_id);
+        self.agent.set_reserved(context, is_reserved);
         self.agent.process(context, regions, shards);
         self.directory.process(context);
         if !self.uploads.blobs.is_empty() && self.agent.get_view().is_running() {

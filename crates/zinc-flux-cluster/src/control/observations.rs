@@ -220,11 +220,11 @@ impl Observations {
         (self.nodes.keys()).filter_map(|&node| Some(&self.get_live_node(node)?.groups))
     }
 
-    /// Returns whether the latest process of `node` has announced its shutdown.
     pub fn get_boot_id(&self, node: NodeId) -> Option<u64> {
         Some(self.nodes.get(&node)?.report.boot_id)
     }
 
+    /// Returns whether the latest process of `node` has announced its shutdown.
     pub fn is_stopping(&self, node: NodeId) -> bool {
         (self.restart_histories.get(&node)).is_some_and(RestartHistory::is_stopping)
     }

@@ -77,6 +77,11 @@ impl ReservationTable {
         Ok(Some(response.into()))
     }
 
+    pub fn is_reserved(&self, now: Duration, node: NodeId) -> bool {
+        (self.entries.iter())
+            .any(|&(entry, time)| entry.node == node && now < time + RESERVATION_DURATION)
+    }
+
     pub fn cancel_reservation(&mut self, id: u64) {
         self.entries.retain(|(entry, _)| entry.id != id);
     }

@@ -115,6 +115,8 @@ pub struct NodeReport {
     pub(crate) boot_id: u64,
     /// Whether the process is shutting down, so that its end is no crash.
     pub(crate) is_stopping: bool,
+    /// Whether a check has approved the restart of the process.
+    pub(crate) is_reserved: bool,
     /// The present and the requested members of the led groups that are silent without an announcement.
     pub(crate) silent_partners: BTreeSet<NodeId>,
     /// The highest audit epoch of the regions that the node leads.
@@ -148,6 +150,7 @@ impl NodeReport {
                 (report.boot_id, report.position.is_complete),
                 (report.is_stopping, report.accepts_leadership),
                 (report.has_hung_disk, &report.silent_partners),
+                report.is_reserved,
             )
         });
         condition == other_condition

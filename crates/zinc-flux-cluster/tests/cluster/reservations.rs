@@ -130,6 +130,30 @@ fn whole_batch_of_the_plan_is_approved_and_restarts_while_every_region_ticks() {
 }
 
 #[test]
+fn balancing_makes_approved_nodes_partners_only_after_a_restart() {
+    let mut cluster = start_healthy_world(3, 12);
+    assert!(reserve_restart(&mut cluster, 0));
+    let node = cluster.add_node();
+    cluster.wait_until(5, |cluster| {
+        let result = cluster.execute_request(node, build_request(node));
+        result.is_ok() && is_approval(result)
+    });
+    let has_shared_region = |cluster: &mut TestCluster| {
+        let regions = &cluster.get_core(1).get_cluster_view().regions;
+        (regions.values()).any(|region| {
+            [0, node]
+                .iter()
+                .all(|&id| region.nodes.contains(&NodeId(id)))
+        })
+    };
+    cluster.run_for(Duration::from_secs(40));
+    assert!(!has_shared_region(&mut cluster));
+    cluster.kill_process(node);
+    cluster.start_node(node);
+    cluster.wait_until(15, has_shared_region);
+}
+
+#[test]
 fn reservations_work_without_the_directory() {
     let mut cluster = start_healthy_world(6, 4);
     let directory_nodes = cluster.get_status(0).directory.replica_nodes.clone();

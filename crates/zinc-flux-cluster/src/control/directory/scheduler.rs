@@ -1,6 +1,7 @@
 //! Orders the parts of a placement round: healing first, and then balancing.
 //!
-//! Invariant: no change leaves a group in fewer racks than are alive, unless it repairs that group.
+//! Invariant: no change leaves a group in fewer racks than are alive, or involves two nodes whose
+//! restarts are approved, unless it repairs that group.
 
 use std::time::Duration;
 
@@ -92,7 +93,9 @@ impl Scheduler {
         }
         // Balancing reuses existing sets, some of which may not have regained a rack yet.
         changes.retain(|(group, nodes)| {
-            repaired_groups.contains(group) || topology.count_racks(nodes) >= limits.rack_count
+            repaired_groups.contains(group)
+                || (topology.count_racks(nodes) >= limits.rack_count
+                    && count_reserved_nodes(view, observations, *group, nodes) < 2)
         });
         let max_count = MIN_CHANGE_LIMIT.max(MAX_CHANGE_COUNT_PER_MEMBER * view.members.len());
         if changes.len() > max_count {
@@ -158,4 +161,18 @@ impl Scheduler {
         }
         directives
     }
+}
+
+/// Counts the nodes with an approved restart that `group` depends on while it moves to `new_nodes`.
+fn count_reserved_nodes(
+    view: &ClusterView,
+    observations: &Observations,
+    group: GroupId,
+    new_nodes: &ReplicaNodes,
+) -> usize {
+    let is_reserved = |node: &NodeId| {
+        (observations.get_live_report(*node)).is_some_and(|report| report.is_reserved)
+    };
+    let nodes = (view.iter_candidate_nodes(group)).chain(new_nodes.iter().copied());
+    FxHashSet::from_iter(nodes.filter(is_reserved)).len()
 }
