@@ -177,6 +177,26 @@ fn one_release_has_nothing_to_finalize_and_restarts_by_its_plan() {
 }
 
 #[test]
+fn a_removed_node_that_still_runs_is_not_listed() {
+    let cluster = Cluster::start("world.toml --nodes 4");
+    let workspace = &cluster.workspace;
+    workspace.run_command("node remove 3");
+    // Each command starts at a random one of these nodes.
+    let mut file = cluster.read_cluster_file();
+    let nodes = &file["nodes"];
+    file["nodes"] = serde_json::json!([nodes[3], nodes[0]]);
+    std::fs::write(workspace.get_path("two.json"), file.to_string()).unwrap();
+    for _ in 0..4 {
+        let plan = workspace.run_command("node plan-restart --cluster two.json");
+        let nodes = std::collections::BTreeSet::from_iter(plan.split_whitespace());
+        assert_eq!(nodes, ["0", "1", "2"].into());
+        let status = workspace.run_json_command("upgrade status --cluster two.json");
+        assert_eq!(status["nodes"].as_array().unwrap().len(), 3, "{status}");
+        workspace.run_command("node check-restart 3 --cluster two.json");
+    }
+}
+
+#[test]
 #[ignore = "needs the build of `.ci/upgrade`"]
 fn loaded_cluster_is_upgraded_rolled_back_and_finalized() {
     let (current, next) = ([FORMAT_VERSION; 2], [FORMAT_VERSION, NEXT_VERSION]);

@@ -66,6 +66,8 @@ impl Client {
 
     /// Asks every node for its release and formats.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus, ClientError> {
+        // This selects a node that is not isolated.
+        self.get_status().await?;
         (self.transport)
             .fetch_json(ApiRequest::new(Method::GET, "/v1/upgrade"))
             .await

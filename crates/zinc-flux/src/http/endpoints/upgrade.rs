@@ -1,6 +1,7 @@
 //! Rolling restarts and upgrades.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use axum::extract::{Path, Query};
 use axum::{Extension, Json};
@@ -12,6 +13,8 @@ use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse};
 
 use super::{ApiError, JsonResult, NodeId, Session, encode_nodes, expect_response};
 use crate::config_monitor::check_config_files;
+
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -68,12 +71,12 @@ pub async fn check_restart(
 #[utoipa::path(get, path = "/v1/restart-plan", params(RestartPlanQuery),
     responses((status = OK, body = RestartPlan)))]
 pub async fn plan_restart(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
     Query(query): Query<RestartPlanQuery>,
 ) -> JsonResult<RestartPlan> {
-    expect_response!(
-        ControlResponse::View(view) = session.call_control(ControlRequest::GetView).await?
-    );
+    // The node's own view may lag, and a removed node never learns of its removal.
+    session.read_view().await?;
+    let view = session.view;
     view.require_running().map_err(RequestError::from)?;
     let max_batch_size = query.max_batch_size.unwrap_or(NonZeroUsize::MAX);
     let task = tokio::task::spawn_blocking(move || control::plan_restart(&view, max_batch_size));
@@ -86,8 +89,10 @@ pub async fn plan_restart(
 /// Asks every node for its release and formats. It works without the directory.
 #[utoipa::path(get, path = "/v1/upgrade", responses((status = OK, body = UpgradeStatus)))]
 pub async fn get_upgrade_status(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
 ) -> JsonResult<UpgradeStatus> {
+    // Without the directory, the node's own view names the members.
+    _ = tokio::time::timeout(VIEW_TIMEOUT, session.read_view()).await;
     let response = session
         .call_control(ControlRequest::GetUpgradeStatus)
         .await?;
