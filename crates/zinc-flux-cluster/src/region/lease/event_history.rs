@@ -61,7 +61,7 @@ impl EventHistory {
 
     /// Returns whether every event of the records after `sequence` is retained.
     pub fn is_complete_after(&self, sequence: u64) -> bool {
-        (self.dropped_sequence..=self.sequence).contains(&sequence)
+        sequence >= self.dropped_sequence
     }
 
     pub fn list_events_after(&self, sequence: u64) -> Vec<RecordEvent> {

@@ -235,7 +235,8 @@ impl Holder {
                     value_summary,
                 },
             ) if term == server.term => {
-                if !events.is_complete_after(event_sequence) {
+                // The log lacks that record on an old disk of a world's only node.
+                if event_sequence > self.sequence || !events.is_complete_after(event_sequence) {
                     return end_lease(EndCause::Unresumable(
                         "events that the host lacks are not retained".into(),
                     ));

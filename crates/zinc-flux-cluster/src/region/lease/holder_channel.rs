@@ -119,7 +119,8 @@ impl HolderChannel {
         {
             return;
         }
-        self.event_sequence = self.event_sequence.max(history.get_sequence());
+        // A committed record whose application is deferred has no events.
+        self.event_sequence = (self.event_sequence.max(history.get_sequence())).max(sequence);
         let report = CommitReport {
             sequence,
             format_version: context.get_format_version(),
