@@ -132,3 +132,24 @@ No seed lost or duplicated a unit, transfer or command.
   only voter that lost an entry which its learner holds.
 - Seeds 184139 and 191624: a client still waits 15 s after the faults. In the first, a transfer returns only after 22 s, probably
   with the periodic report of a closed account. We have not diagnosed the second.
+
+## Remote hosts
+
+A session is a stream: loss and partitions delay it, and only a reset or the end of a process cuts it. The random faults are
+drawn as for embedded nodes, and then aimed at storage nodes, hosts or both. No seed lost or duplicated a unit, transfer or command.
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| Each grant dropped a topology step that waited for the registry | 36 of 400 seeds | No grant while a step is unanswered |
+| Each repetition of the step that drains a border recalled the lease, and discarded the input that drains it | 1 of 400 | The holder executes a repetition |
+| A receipt that arrived between two writers was lost, so a region was never sealed | 1 of 3,000 | A new writer restarts the deliveries |
+| One validation job per record fell behind the ticks for good | 7 of 400 | A job takes every waiting record |
+| Packets of a closed session were decoded as a greeting | 1 of 400 | They are ignored |
+| The validator refused deferred sources and sinks that cancel out | 8 of 1,200, with wide fields | It checks their net |
+| A rejoin waited for a voter whose removal only a learner had applied; embedded nodes have the same code | 1 of 400 | A release makes it read the learner |
+
+A bit error before a record's checksum may be accepted as faulty physics, after which the host's observations are wrong. Random seeds
+therefore damage only what storage must refuse, and `tests/remote_hosts.rs` checks such errors against the audits alone.
+
+A planted bug that merges link input without its base survived 300 seeds, so `RefreshInput` is probably not reached by them.
+A job's simulated duration ignores its size, and a takeover waits for jobs, so workloads with remote hosts use the runtime's thresholds.
