@@ -73,6 +73,7 @@ impl Manifest {
             id,
             parent,
             sequences,
+            start_sequences: BTreeMap::new(),
             last_entry_unix_time_ms: 0,
         });
     }

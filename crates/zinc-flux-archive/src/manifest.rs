@@ -58,6 +58,9 @@ pub struct WorldRecord {
     pub parent: Option<Parent>,
     /// The sequence number of each region's last archived entry.
     pub sequences: BTreeMap<u32, u64>,
+    /// For each region with archived entries, the sequence number after which it began to record them.
+    #[serde(default)]
+    pub start_sequences: BTreeMap<u32, u64>,
     /// The time of its last archived entry.
     pub last_entry_unix_time_ms: u64,
 }
@@ -235,6 +238,23 @@ impl Manifest {
     /// Like [`load`](Self::load), but a location without an archive is an error.
     pub async fn load_existing(location: &Location) -> Result<Self> {
         (Self::load(location).await?).with_context(|| format!("{location} holds no archive"))
+    }
+
+    /// Like [`load`](Self::load), but returns an empty manifest for a new location. It refuses one that has
+    /// lost its manifests, because a new writer would delete its runs and reuse the names in `history/`.
+    pub async fn load_for_claim(location: &Location) -> Result<Self> {
+        if let Some(manifest) = Self::load(location).await? {
+            return Ok(manifest);
+        }
+        for directory in ["cuts", "runs", "history"] {
+            if !location.list_objects(directory).await?.is_empty() {
+                // Another archiver may have created the archive since the first load.
+                return Self::load(location).await?.with_context(|| {
+                    format!("{directory}/ has files, but {MANIFEST_DIRECTORY}/ has no manifest; restore the manifests, or choose another location")
+                });
+            }
+        }
+        Ok(Self::default())
     }
 
     /// Returns the index of the world that is being archived.

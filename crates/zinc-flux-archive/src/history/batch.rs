@@ -21,10 +21,18 @@ const DAY_MS: u64 = 86_400_000;
 /// Losses whose periods are at most this far apart are one gap.
 const GAP_MERGE_DISTANCE_MS: u64 = 60_000;
 
-/// An entry names a quantity that the registry lacks.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("quantity {0} is not in the registry")]
-pub struct UnknownQuantity(pub u16);
+/// Why a region's entries were not added to a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChunkError {
+    /// An entry names a quantity that the registry lacks.
+    #[error("quantity {0} is not in the registry")]
+    UnknownQuantity(u16),
+    /// The region has new opening balances, which would count twice within one world.
+    #[error(
+        "region {0} has stopped recording since its last archived entry; stop every archiver and run `zinc-flux archive stop`, after which a new run records a gap and continues"
+    )]
+    RecordingRestarted(u32),
+}
 
 /// Entries that are not committed yet.
 #[derive(Default)]
@@ -32,6 +40,8 @@ pub struct Batch {
     block: Block,
     /// The last sequence number of each region that has advanced.
     sequences: BTreeMap<u32, u64>,
+    /// The start sequence numbers of the regions whose first entries these are.
+    start_sequences: BTreeMap<u32, u64>,
     gap: Option<Gap>,
 }
 
@@ -49,6 +59,8 @@ pub struct BatchBuilder {
     sequences: BTreeMap<u32, u64>,
     /// The time of that entry, if this builder has seen it.
     entry_times_ms: BTreeMap<u32, u64>,
+    /// The sequence number after which each region with such entries began to record.
+    start_sequences: BTreeMap<u32, u64>,
     /// Stands in for the other regions.
     initial_time_ms: u64,
     batch: Batch,
@@ -62,6 +74,7 @@ impl BatchBuilder {
             world,
             sequences: manifest.worlds[world].sequences.clone(),
             entry_times_ms: BTreeMap::new(),
+            start_sequences: manifest.worlds[world].start_sequences.clone(),
             initial_time_ms: manifest.worlds[world].last_entry_unix_time_ms,
             batch: Batch::default(),
         }
@@ -89,7 +102,10 @@ impl BatchBuilder {
         (region, start_sequence): (u32, u64),
         entries: &[HistoryEntry],
         quantities: &[String],
-    ) -> Result<(), UnknownQuantity> {
+    ) -> Result<(), ChunkError> {
+        if (self.start_sequences.get(&region)).is_some_and(|&known| known < start_sequence) {
+            return Err(ChunkError::RecordingRestarted(region));
+        }
         let old_sequence = self.get_sequence(region).max(start_sequence);
         let entries = &entries[entries.partition_point(|entry| entry.sequence <= old_sequence)..];
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
@@ -97,7 +113,7 @@ impl BatchBuilder {
         };
         let mut ids = entries.iter().flat_map(|entry| entry.quantity);
         if let Some(id) = ids.find(|id| usize::from(id.0) >= quantities.len()) {
-            return Err(UnknownQuantity(id.0));
+            return Err(ChunkError::UnknownQuantity(id.0));
         }
         for entry in entries {
             let quantity = entry
@@ -121,6 +137,13 @@ impl BatchBuilder {
                 Some(earlier_gap) => merge_gaps(earlier_gap, gap),
                 empty => *empty = Some(gap),
             }
+        }
+        if self
+            .start_sequences
+            .insert(region, start_sequence)
+            .is_none()
+        {
+            self.batch.start_sequences.insert(region, start_sequence);
         }
         self.sequences.insert(region, last.sequence);
         self.batch.sequences.insert(region, last.sequence);
@@ -152,6 +175,7 @@ pub async fn commit_batch(writer: &Writer, batch: Batch) -> Result<(), Supersede
     let add_batch = |manifest: &mut Manifest| {
         let world = manifest.worlds.last_mut().expect("a manifest has a world");
         world.sequences.extend(batch.sequences);
+        world.start_sequences.extend(batch.start_sequences);
         for mut run in runs {
             world.last_entry_unix_time_ms = run.max_unix_time_ms;
             let date = &format_time(run.max_unix_time_ms)[..10];

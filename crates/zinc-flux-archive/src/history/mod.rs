@@ -12,7 +12,7 @@ mod query;
 mod run_reader;
 mod run_writer;
 
-pub use batch::{Batch, BatchBuilder, UnknownQuantity, commit_batch, publish_batches};
+pub use batch::{Batch, BatchBuilder, ChunkError, commit_batch, publish_batches};
 pub use block::Entry;
 pub use compaction::{ALL_TIERS, LARGE_TIERS, SMALL_TIERS, compact_runs, delete_unused_runs};
 pub use discarded::publish_discarded_sequences;

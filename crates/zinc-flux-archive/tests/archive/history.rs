@@ -2,10 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use object_store::ObjectStoreExt;
+use futures_util::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
-use zinc_flux_archive::history::{ALL_TIERS, BatchBuilder, compact_runs, read_account_history};
-use zinc_flux_archive::{LineageError, Location, Writer};
+use zinc_flux_archive::history::{
+    ALL_TIERS, BatchBuilder, ChunkError, compact_runs, read_account_history,
+};
+use zinc_flux_archive::{LineageError, Location, Manifest, Writer};
 use zinc_flux_ledger::{
     AccountId, CommandKey, Counterparty, HistoryCause, HistoryEntry, OfferId, QuantityId,
 };
@@ -241,4 +244,35 @@ async fn restore_discards_the_later_entries_until_another_returns_to_them() {
             (1, -1, false)
         ]
     );
+}
+
+#[tokio::test]
+async fn restarted_recording_is_refused_within_one_world() {
+    let (location, _) = create_location();
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    archive_range(&writer, 1..=4).await;
+    let manifest = Manifest::load_existing(&location).await.unwrap();
+    let (mut builder, quantities) = (BatchBuilder::new(&manifest), ["gold".to_owned()]);
+    let result = builder.add_entries((0, 4), &[generate_entry(5)], &quantities);
+    assert_eq!(result, Err(ChunkError::RecordingRestarted(0)));
+    assert_eq!(builder.get_sequence(0), 4);
+}
+
+#[tokio::test]
+async fn location_that_has_lost_its_manifests_is_not_claimed() {
+    let (location, store) = create_location();
+    assert_eq!(
+        Manifest::load_for_claim(&location).await.unwrap(),
+        Manifest::default()
+    );
+    let writer = claim_archive(&location, "first", 0).await.unwrap();
+    archive_range(&writer, 1..=4).await;
+    let manifests = store
+        .list(Some(&"manifests".into()))
+        .try_collect::<Vec<_>>();
+    for manifest in manifests.await.unwrap() {
+        store.delete(&manifest.location).await.unwrap();
+    }
+    let error = Manifest::load_for_claim(&location).await.unwrap_err();
+    assert!(error.to_string().contains("has no manifest"), "{error}");
 }

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use uuid::Uuid;
+use zinc_flux_api::ClusterFile;
 
 use crate::harness::{
     Api, Cluster, FAST_REGION, SLOW_REGION, Workspace, build_source, list_elements, parse_amount,
@@ -313,4 +314,51 @@ fn recording_resumes_with_new_balances_after_a_stop() {
         cluster.workspace.run_command("archive stop");
     }
     assert_eq!(list_elements(&archive.list_contents()["gaps"]).len(), 1);
+}
+
+#[test]
+fn stop_beside_a_running_archiver_does_not_count_balances_twice() {
+    let (cluster, archive) = (Cluster::start("world.toml --nodes 1"), Archive::new());
+    credit_account(&cluster, 5, "wage");
+    let mut archiver = archive.start_archiver(&cluster, "");
+    archive.wait_for_cut();
+    wait_until("the balance is archived", || {
+        !archive.read_balances(ACCOUNT).is_empty()
+    });
+    cluster.workspace.run_command("archive stop");
+    wait_until("the archiver exits", || {
+        archiver.process.try_wait().unwrap().is_some()
+    });
+    assert!(archiver.read_log().contains("has stopped recording"));
+    assert_eq!(archive.read_balances(ACCOUNT).len(), 1);
+    cluster.workspace.run_command("archive stop");
+    credit_account(&cluster, 2, "wage");
+    let _archiver = archive.start_archiver(&cluster, "");
+    wait_until("the new balance is archived", || {
+        (archive.read_balances(ACCOUNT).last()).is_some_and(|(sum, _)| *sum == 7)
+    });
+    assert_eq!(list_elements(&archive.list_contents()["gaps"]).len(), 1);
+}
+
+#[test]
+fn revoked_token_of_the_archiver_stays_revoked() {
+    let (cluster, archive) = (Cluster::start("world.toml --nodes 1"), Archive::new());
+    let workspace = &cluster.workspace;
+    let mut cluster_file =
+        ClusterFile::load(workspace.get_path("zinc-flux-data/cluster.json")).unwrap();
+    cluster_file.token = workspace
+        .run_command("token create archiver --scope admin")
+        .trim()
+        .to_owned();
+    cluster_file
+        .save(workspace.get_path("archiver.json"))
+        .unwrap();
+    let mut archiver = archive.start_archiver(&cluster, "--cluster archiver.json");
+    archive.wait_for_cut();
+    workspace.run_command("token revoke archiver");
+    wait_until("the archiver exits", || {
+        archiver.process.try_wait().unwrap().is_some()
+    });
+    let output = workspace.run_command(&format!("restore --from {} --dry-run", archive.url));
+    assert!(output.contains("stay revoked: archiver"), "{output}");
 }

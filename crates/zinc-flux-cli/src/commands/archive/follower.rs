@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use zinc_flux::RegionId;
-use zinc_flux_archive::history::{BatchBuilder, UnknownQuantity, commit_batch, publish_batches};
+use zinc_flux_archive::history::{BatchBuilder, ChunkError, commit_batch, publish_batches};
 use zinc_flux_ledger::{HistoryBatch, HistoryChunk, HistoryRequest};
 
 use super::session::{Session, tolerate_failure};
@@ -130,6 +130,11 @@ impl<'a> Follower<'a> {
                 .poll_node(node, &url, &mut regions, next_region.take())
                 .await;
             self.session.check_world()?;
+            if let Err(error) = &result
+                && let Some(&error @ ChunkError::RecordingRestarted(_)) = error.downcast_ref()
+            {
+                return Err(error.into());
+            }
             if let (Err(error), false) = (&result, is_failing) {
                 tracing::warn!(node, "cannot read the history: {error:#}");
             }
@@ -218,7 +223,9 @@ impl<'a> Follower<'a> {
                 .wait_for(|builder| !builder.is_full())
                 .await;
             match self.add_chunk(chunk) {
-                Err(error) if error.is::<UnknownQuantity>() => {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(ChunkError::UnknownQuantity(_))) =>
+                {
                     self.session.refresh_world().await?;
                     self.add_chunk(chunk)
                 }

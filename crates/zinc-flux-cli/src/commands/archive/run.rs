@@ -15,13 +15,15 @@ use zinc_flux_archive::history::{
 use zinc_flux_archive::{
     LineageError, Location, Manifest, Superseded, Writer, get_unix_time_ms, retry_until_done,
 };
-use zinc_flux_client::Client;
+use zinc_flux_client::{Client, ClientError};
+use zinc_flux_cluster::hash_secret;
 
 use super::cuts::archive_cuts;
 use super::follower::Follower;
 use super::session::{Session, WorldReplaced, is_unauthorized, tolerate_failure};
 use crate::arguments::ArchiveRunArguments;
 use crate::commands::run_node::install_logger;
+use crate::connection::create_client;
 
 /// How soon the archive learns that a token is revoked.
 const WORLD_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,7 +55,9 @@ pub async fn run_archiver(arguments: &ArchiveRunArguments) -> Result<()> {
             _ = terminate.recv() => {}
         }
     };
-    let client = arguments.connection.create_client()?;
+    let cluster_file = arguments.connection.load_cluster_file()?;
+    let client = create_client(&cluster_file, arguments.connection.timeout)?;
+    let token_hash = hash_secret(&cluster_file.token);
     let mut last_end = None;
     let mut takeover_factor = 0;
     loop {
@@ -71,7 +75,7 @@ pub async fn run_archiver(arguments: &ArchiveRunArguments) -> Result<()> {
             _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, follower.flush()).await;
         };
         let error = tokio::select! {
-            result = run_tasks(arguments, &session, &follower) => result.expect_err("the tasks loop"),
+            result = run_tasks(arguments, &session, &follower, token_hash) => result.expect_err("the tasks loop"),
             () = shut_down => return Ok(()),
         };
         last_end = Some(if error.is::<Superseded>() {
@@ -190,7 +194,7 @@ async fn load_manifest(
     location: &Location,
     world: &ArchivedWorld,
 ) -> Result<(Manifest, Option<String>)> {
-    let mut manifest = Manifest::load(location).await?.unwrap_or_default();
+    let mut manifest = Manifest::load_for_claim(location).await?;
     let previous_id = manifest.worlds.last().map(|previous| previous.id.clone());
     manifest.admit_world(location, world).await?;
     Ok((manifest, previous_id.filter(|id| *id != world.id)))
@@ -201,6 +205,7 @@ async fn run_tasks(
     arguments: &ArchiveRunArguments,
     session: &Session,
     follower: &Follower<'_>,
+    token_hash: [u8; 32],
 ) -> Result<()> {
     // The first report makes the world record its history.
     while tolerate_failure(
@@ -213,7 +218,7 @@ async fn run_tasks(
         sleep(RETRY_DELAY).await;
     }
     tokio::try_join!(
-        watch_world(session),
+        watch_world(session, token_hash),
         follower.read_nodes(arguments.interval),
         follower.commit_batches(arguments.interval),
         archive_cuts(arguments, session, follower),
@@ -222,13 +227,22 @@ async fn run_tasks(
     .map(drop)
 }
 
-/// Commits changes of the tokens, and a heartbeat for as long as the world answers.
-async fn watch_world(session: &Session) -> Result<()> {
+/// Commits changes of the tokens, and a heartbeat for as long as the world answers. `token_hash` is
+/// that of the archiver's own token, whose revocation shows only as status 401.
+async fn watch_world(session: &Session, token_hash: [u8; 32]) -> Result<()> {
     let (mut number, mut commit_time) = (0, Instant::now());
     loop {
         sleep(WORLD_POLL_INTERVAL).await;
         let world = match session.refresh_world().await {
-            Err(error) if is_unauthorized(&error) => return Err(error),
+            Err(error) if is_unauthorized(&error) => {
+                if error.downcast_ref().and_then(ClientError::get_status) == Some(401) {
+                    let remove_token = |manifest: &mut Manifest| {
+                        (manifest.tokens).retain(|token| token.secret_hash != token_hash)
+                    };
+                    session.writer.commit(remove_token).await?;
+                }
+                return Err(error);
+            }
             world => tolerate_failure("reach the world", world)?,
         };
         let Some(world) = world else {
