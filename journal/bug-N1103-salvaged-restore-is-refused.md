@@ -1,0 +1,6 @@
+# N1103: A restored world that is salvaged before it is archived is refused
+
+**Reproduction.** Run `restore --from URL`, `salvage --output FILE` and `up --restore FILE`. `archive run --to URL` then exits with 2: the world
+`was neither restored from one of its cuts nor salvaged from it`.
+
+**Cause.** The world's `input_checksum` is that of the salvage, and the manifest has never seen its ancestor.
