@@ -339,6 +339,7 @@ impl Replica {
                 // A download in parts may outlast the retention.
                 (shared.cut_retention).renew_epoch(context.now.monotonic, epoch);
             }
+            self.state.record_cut_read(epoch);
             let read = SnapshotUse::Read(reply_to, range);
             return (shared.snapshot_jobs).start_cut_job(context, &self.state, epoch, read);
         }

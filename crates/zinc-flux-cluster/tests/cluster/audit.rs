@@ -153,6 +153,18 @@ fn overlapping_cuts_outlast_audits_and_expire_separately() {
 }
 
 #[test]
+fn downloaded_cuts_do_not_evict_one_that_awaits_its_download() {
+    let mut cluster = start_world(1, 2);
+    let first_epoch = cluster.run_audit(0, true).result.epoch;
+    for _ in 0..8 {
+        let epoch = cluster.run_audit(0, true).result.epoch;
+        assert!(download_region(&mut cluster, 1, epoch).is_some());
+    }
+    assert!(download_region(&mut cluster, 1, first_epoch).is_some());
+    assert!(download_region(&mut cluster, 1, first_epoch + 1).is_none());
+}
+
+#[test]
 fn balancing_resumes_when_an_archiver_reports_its_cut() {
     let mut cluster = start_world(3, 12);
     cluster.run_audit(0, true);

@@ -83,6 +83,14 @@ pub struct Cut {
     pub snapshot: Option<LazySnapshot>,
     /// The epoch of the previous marker. This marker serves every later epoch up to its own.
     previous_epoch: u64,
+    /// The position of the snapshot's latest read among those of this replica, if it has had one.
+    read_number: Option<u64>,
+}
+
+impl Cut {
+    fn serves_epoch(&self, epoch: u64) -> bool {
+        self.previous_epoch < epoch && epoch <= self.epoch
+    }
 }
 
 /// Why a replica cannot report a cut.
@@ -100,14 +108,19 @@ pub enum CutError {
 pub(crate) struct RetainedCuts {
     cuts: VecDeque<Cut>,
     omits_snapshots: bool,
+    read_count: u64,
 }
 
 impl RetainedCuts {
-    /// An audit never evicts a snapshot, because a download may outlast any number of audits.
+    /// An audit never evicts a snapshot, because a download may outlast any number of audits. Those
+    /// that have been read go first, so that an archiver's cuts do not evict that of a slow backup.
     fn push_cut(&mut self, cut: Cut) {
         self.cuts.push_back(cut);
-        let mut cuts_with_snapshot = self.cuts.iter_mut().filter(|cut| cut.snapshot.is_some());
-        if let Some(cut) = cuts_with_snapshot.nth_back(MAX_CUT_SNAPSHOT_COUNT) {
+        let snapshot_count = self.cuts.iter().flat_map(|cut| &cut.snapshot).count();
+        if snapshot_count > MAX_CUT_SNAPSHOT_COUNT
+            && let Some(cut) = (self.cuts.iter_mut().filter(|cut| cut.snapshot.is_some()))
+                .min_by_key(|cut| cut.read_number.unwrap_or(u64::MAX))
+        {
             cut.snapshot = None;
         }
         let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)].epoch;
@@ -117,7 +130,7 @@ impl RetainedCuts {
 
     fn find_cut(&self, epoch: u64) -> Result<&Cut, CutError> {
         (self.cuts.iter())
-            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.epoch)
+            .find(|cut| cut.serves_epoch(epoch))
             .ok_or(CutError::Evicted { epoch })
     }
 
@@ -166,6 +179,15 @@ impl RegionState {
     /// Sets whether later markers retain only their report, even if they request a snapshot.
     pub fn set_omits_cut_snapshots(&mut self, omits_cut_snapshots: bool) {
         self.cuts.omits_snapshots = omits_cut_snapshots;
+    }
+
+    /// Records that the snapshot of the cut at `epoch` is being read.
+    pub fn record_cut_read(&mut self, epoch: u64) {
+        let cuts = &mut self.cuts;
+        cuts.read_count += 1;
+        if let Some(cut) = cuts.cuts.iter_mut().find(|cut| cut.serves_epoch(epoch)) {
+            cut.read_number = Some(cuts.read_count);
+        }
     }
 
     /// Frees the retained snapshots of the markers up to `last_epoch`. Recent reports remain.
@@ -284,6 +306,7 @@ impl RegionState {
             border_ids: (self.links.iter().map(|link| (link.peer, link.border_id))).collect(),
             snapshot,
             previous_epoch,
+            read_number: None,
         });
         Ok(())
     }
