@@ -16,7 +16,8 @@ The second rests on one invariant: **an unloaded state on the host equals the co
 after the record of its latest write has committed. Any storage node can therefore answer with an ordinary `ReadBatch`, and storage keeps nothing for the host.
 The host checks each result against the size in its row. A mismatch means that the lease has ended, and fails the read.
 
-- The snapshot for a host has the pages, about 40 bytes per account, and no states, feed or history.
+- The snapshot for a host has the pages, about 40 bytes per account, and no states, feed or history. It does have the idempotency keys with the values that their
+  `get` operations read, up to 128 MiB, because the host answers retries.
 - A holder packs and sweeps under the same `AccountCache` and `account_cache_bytes` as a node. Its rows keep only the size of each state.
 - A standby packs once its decoded accounts exceed its pages, or 4 MiB. It reads nothing before its grant, because the committed states may be ahead of it.
 - Reads use blocking connections of their own, which are sessions with `is_reader`. I first wanted the host's ordinary sessions. But a refund or a merge finds that it
@@ -25,5 +26,5 @@ The host checks each result against the size in its row. A mismatch means that t
 ## Results
 
 `tests/runtime/host_accounts.rs` gives a host with a budget of 1 MiB a region with 16 MB of states, and reads and replaces all of them across a storage failover
-and a takeover. The host's decoded accounts return below 4 MiB, and the successor receives less than 4 MiB. The simulator's hosts evict under all its faults, but read
+and a takeover. The host's decoded accounts return below 4 MiB, and a successor receives less than 4 MiB before the first `get`, and 33 MB after two rounds of them. The simulator's hosts evict under all its faults, but read
 from `SimulatedStateReader`, because they cannot block. The rate and the latency of such reads are not measured. N1000 and N1001 remain.
