@@ -103,7 +103,7 @@ pub struct HostStatus {
     pub zone: Option<String>,
     /// The cores that the host has for ticks.
     pub core_count: f64,
-    /// Whether the host is shutting down.
+    /// Whether the host takes no regions, because it is shutting down or has a hung tick.
     pub is_draining: bool,
     /// The number of regions that the host runs.
     pub region_count: u32,

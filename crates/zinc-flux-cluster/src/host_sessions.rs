@@ -100,7 +100,7 @@ impl HostSession {
 
 #[derive(Default)]
 pub(crate) struct HostSessions {
-    /// Increases whenever a host is accepted, begins to drain or leaves.
+    /// Increases whenever a host is accepted, begins or ceases to drain, or leaves.
     pub revision: u64,
     last_id: u32,
     /// The sessions before their `Welcome`, with the time of their opening.
@@ -148,9 +148,10 @@ impl HostSessions {
         self.sessions.insert(id, session);
     }
 
-    pub fn mark_draining(&mut self, id: SessionId) {
+    pub fn set_draining(&mut self, id: SessionId, is_draining: bool) {
         if let Some(session) = self.sessions.get_mut(&id) {
-            self.revision += u64::from(!std::mem::replace(&mut session.is_draining, true));
+            self.revision +=
+                u64::from(std::mem::replace(&mut session.is_draining, is_draining) != is_draining);
         }
     }
 

@@ -76,8 +76,9 @@ pub(crate) enum HostMessage {
     },
     /// The answer to `Ping`. It must not wait for a tick.
     Pong,
-    /// The host is shutting down. It sends this on every session, also on a new one.
-    Draining,
+    /// Whether the host takes no regions, because it is shutting down or has a hung tick. It sends each change
+    /// on every session, and `true` also on a new one.
+    Draining(bool),
 }
 
 /// The identity and the credentials of a host.

@@ -65,6 +65,8 @@ pub struct RegionStatus {
     pub host: Option<HostId>,
     /// The remote hosts that have recently crashed in a row while they ran the region.
     pub host_crash_count: u32,
+    /// Whether the leader has a session with a remote host that offers the region, ready or not.
+    pub has_host_offer: bool,
 }
 
 /// The commands that have waited at a region's leader during the last second.

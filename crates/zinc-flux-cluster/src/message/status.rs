@@ -48,7 +48,7 @@ pub struct ClusterStatus {
 pub struct HostOverview {
     /// What the host declares about itself.
     pub descriptor: HostDescriptor,
-    /// Whether the host is shutting down.
+    /// Whether the host takes no regions, because it is shutting down or has a hung tick.
     pub is_draining: bool,
     /// The number of regions that the host runs.
     pub region_count: u32,

@@ -102,7 +102,9 @@ impl NodeCore {
                 ..
             } => (self.host_gateway).send_writer_request(context, (session, id), request, timeout),
             HostMessage::Pong => {}
-            HostMessage::Draining => context.host_sessions.mark_draining(session),
+            HostMessage::Draining(is_draining) => {
+                context.host_sessions.set_draining(session, is_draining)
+            }
             HostMessage::SnapshotReceived {
                 region,
                 follow_id,

@@ -251,6 +251,7 @@ impl Leadership {
         RegionStatus {
             host: leases.get_holder(),
             host_crash_count: leases.host_crash_count,
+            has_host_offer: leases.has_offer,
             ..(self.server).get_status(state, leader, leases.build_status(status))
         }
     }

@@ -38,6 +38,7 @@ impl RegionStatus {
             command_overload: None,
             host: state.get_lease().map(|lease| crate::HostId(lease.holder.0)),
             host_crash_count: 0,
+            has_host_offer: false,
         }
     }
 

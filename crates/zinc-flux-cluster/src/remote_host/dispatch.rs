@@ -97,8 +97,8 @@ impl HostCore {
     fn open_session(&mut self, node: NodeId) {
         let sessions = &mut self.context.sessions;
         sessions.accept_session(self.context.now.monotonic, node);
-        if self.condition.is_draining {
-            sessions.send_message(node, &HostMessage::Draining);
+        if self.condition.is_draining || self.condition.has_hung_tick {
+            sessions.send_message(node, &HostMessage::Draining(true));
         }
         for (region, hosted) in self.regions.iter() {
             if hosted.offer.is_some() {

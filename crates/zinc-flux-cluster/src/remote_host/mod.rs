@@ -292,7 +292,7 @@ impl HostCore {
         if self.shutdown_time.is_none() {
             (self.shutdown_time, self.condition.is_draining) =
                 (Some(self.context.now.monotonic), true);
-            (self.context.sessions).broadcast_message(&HostMessage::Draining);
+            (self.context.sessions).broadcast_message(&HostMessage::Draining(true));
             self.regions.update_all(|_, _| {});
         }
     }

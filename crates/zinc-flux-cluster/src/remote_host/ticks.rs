@@ -9,6 +9,7 @@ use super::context::HostContext;
 use super::lease::HeldLease;
 use crate::config::Now;
 use crate::event::CommitId;
+use crate::message::host::HostMessage;
 use crate::region::{Checkout, RegionCheckout, RegionTick, SealedRegionTick, TickError};
 
 impl HostCore {
@@ -110,6 +111,8 @@ impl HostCore {
             }
         }
         if std::mem::replace(&mut self.condition.has_hung_tick, has_hung_tick) != has_hung_tick {
+            let is_draining = has_hung_tick || self.condition.is_draining;
+            (self.context.sessions).broadcast_message(&HostMessage::Draining(is_draining));
             self.regions.update_all(|_, _| {});
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zinc_flux_cluster::{
     CommitId, CommitOutcome, CoreConfig, HostConfig, HostCore, HostEvent, HostEventKind, NodeId,
-    NodeRole, Now, SessionId, SessionOutput, SimulatedStateReader, hash_secret,
+    NodeRole, Now, RegionTick, SessionId, SessionOutput, SimulatedStateReader, hash_secret,
 };
 use zinc_flux_ledger::{RegionId, WorldId};
 
@@ -29,6 +29,7 @@ struct Connection {
 pub enum PhysicsFault {
     Panic,
     Crash,
+    Hang,
 }
 
 type PacketFilter = Box<dyn FnMut(&mut Vec<u8>)>;
@@ -51,6 +52,8 @@ pub struct TestHost {
     pub packet_filter: Option<PacketFilter>,
     pub events: Vec<HostEvent>,
     pub received_byte_count: usize,
+    /// The open tick that blocks the host's only tick thread.
+    pub hung_tick: Option<RegionTick>,
 }
 
 /// What the hosts have observed of one region.
@@ -124,6 +127,10 @@ impl TestHost {
             self.has_input = true;
             match trace.fault {
                 Some(PhysicsFault::Crash) => return self.kill_process(),
+                Some(PhysicsFault::Hang) => {
+                    self.hung_tick = Some(tick);
+                    return;
+                }
                 Some(PhysicsFault::Panic) => {
                     core.abort_tick(now, tick, true);
                     continue;
@@ -250,7 +257,7 @@ impl TestCluster {
     fn run_host(&mut self, host: &mut TestHost) {
         let now = self.get_now();
         self.drain_host_events(host);
-        if self.is_ticking {
+        if self.is_ticking && host.hung_tick.is_none() {
             host.run_due_ticks(now, &mut self.fleet.traces);
         }
         let Some(core) = &mut host.core else {

@@ -29,6 +29,9 @@ const BALANCING_INTERVAL: Duration = Duration::from_secs(1);
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 /// A new primary that has not taken the lease by then loses the region, and is avoided for as long.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A host offers a region as soon as it is assigned. If the storage leader has no offer for this long, neither
+/// the primary nor the standby can reach it. Both lose the region, and are avoided for `GRANT_TIMEOUT`.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time for which a host that has lost a lease involuntarily is avoided.
 const FAILURE_PENALTY: Duration = Duration::from_secs(10);
 /// A region without a holder gets its standby this late, so that the primary usually is ready first.
@@ -49,6 +52,8 @@ struct RegionHosts {
     crash_count: u32,
     /// Since when the primary could have taken the lease, unless it has.
     wait_start_time: Option<Duration>,
+    /// When the hosts are replaced, unless the storage leader reports an offer first.
+    offer_deadline: Option<Duration>,
     cooldown_end_time: Duration,
     meter: RegionMeter,
 }
@@ -260,7 +265,7 @@ impl HostAssigner {
 }
 
 impl RegionHosts {
-    /// Makes the holder the primary after a takeover, and drops a primary that does not take the lease.
+    /// Makes the holder the primary after a takeover, and drops hosts that do not take the lease.
     fn follow_lease(
         &mut self,
         now: Duration,
@@ -276,11 +281,18 @@ impl RegionHosts {
             && self.primary.is_some()
             && self.holder != self.primary;
         self.wait_start_time = is_waiting.then(|| self.wait_start_time.unwrap_or(now));
+        self.offer_deadline = (is_waiting && self.holder.is_none() && !status.has_host_offer)
+            .then(|| self.offer_deadline.unwrap_or(now + OFFER_TIMEOUT));
         let Some(primary) = self.primary.filter(|_| is_waiting) else {
             return;
         };
         let penalty = if previous_holder == self.primary && self.holder.is_some() {
             FAILURE_PENALTY
+        } else if self.offer_deadline.take_if(|time| now >= *time).is_some() {
+            if let Some(standby) = self.standby.take() {
+                registry.avoid_host(standby, now + GRANT_TIMEOUT);
+            }
+            GRANT_TIMEOUT
         } else if self
             .wait_start_time
             .is_some_and(|time| now >= time + GRANT_TIMEOUT)

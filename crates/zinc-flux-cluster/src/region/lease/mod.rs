@@ -68,6 +68,8 @@ pub(super) struct LeaseManager {
     pub pause_deadline: Option<Duration>,
     /// A copy of the failure history's, for the status.
     pub host_crash_count: u32,
+    /// Whether any host offers the region, for the status.
+    pub has_offer: bool,
     /// The epoch and the last sequence of the latest lease that has ended in this term.
     ended_lease: Option<(u64, u64)>,
     next_timeout: Option<Duration>,
@@ -101,6 +103,7 @@ impl LeaseManager {
             step_origins: Vec::new(),
             pause_deadline: None,
             host_crash_count: 0,
+            has_offer: false,
             ended_lease: None,
             next_timeout: None,
         }
@@ -230,6 +233,11 @@ impl LeaseManager {
             self.plan_change(context, server, writer, &mut parts);
         }
         self.host_crash_count = parts.failures.count_host_crashes();
+        self.has_offer = context
+            .host_sessions
+            .iter_offers(server.region)
+            .next()
+            .is_some();
         self.report_commits(context, server, (parts.state, parts.events));
         if let Some(holder) = &mut self.holder {
             parts

@@ -6,7 +6,9 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
 use zinc_flux_cluster::{
     RegionRequest, Request, RequestError, RequestResult, Response, hash_secret,
 };
+use zinc_flux_ledger::RegionId;
 
+use crate::fleet::{BOOTSTRAP_TOKEN, PhysicsFault};
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 use crate::player::{REGION_0, expect_variant, mine_ore};
@@ -113,4 +115,53 @@ fn host_executes_commands_but_sees_and_changes_no_token() {
     assert!(expect_variant!(error, RequestError::Invalid).contains("lacks the scope admin"));
     let host = cluster.add_host_with_token("operator", &["host", "admin"]);
     cluster.execute_host_request(host, request).unwrap();
+}
+
+#[test]
+fn region_moves_to_the_only_host_that_reaches_its_storage_leader() {
+    for region in (0..6).map(RegionId) {
+        let mut cluster = TestCluster::with_fleet(4, 6);
+        let leader = cluster.find_storage_leader(region).unwrap();
+        let connected_host = (cluster.wait_for_holder(region) + 2) % 4;
+        for host in (0..4).filter(|&host| host != connected_host) {
+            cluster.fleet.hosts[host].blocked_nodes.insert(leader);
+        }
+        cluster.run_for(Duration::from_secs(12));
+        assert_eq!(
+            cluster.find_holder(region),
+            Some(connected_host),
+            "region {region}"
+        );
+    }
+}
+
+#[test]
+fn hung_host_gets_no_region_until_its_tick_returns() {
+    let mut cluster = TestCluster::with_fleet(3, 6);
+    cluster.fleet.traces.get_mut(&REGION_0).unwrap().fault = Some(PhysicsFault::Hang);
+    cluster.run_for(Duration::from_secs(40));
+    assert!(cluster.read_status(REGION_0).is_paused);
+    let (hung_hosts, healthy_hosts): (Vec<_>, Vec<_>) =
+        (0..3).partition(|&host| cluster.fleet.hosts[host].hung_tick.is_some());
+    assert_eq!(hung_hosts.len(), 2);
+    let assert_holder = |cluster: &mut TestCluster, expected_host| {
+        cluster.run_for(Duration::from_secs(3));
+        for region in (1..6).map(RegionId) {
+            assert_eq!(
+                cluster.find_holder(region),
+                Some(expected_host),
+                "region {region}"
+            );
+        }
+    };
+
+    let new_host = cluster.add_host(BOOTSTRAP_TOKEN, "build-1");
+    cluster.fleet.hosts[healthy_hosts[0]].kill_process();
+    assert_holder(&mut cluster, new_host);
+
+    let (now, host) = (cluster.get_now(), &mut cluster.fleet.hosts[hung_hosts[0]]);
+    let tick = host.hung_tick.take().unwrap();
+    host.get_core().abort_tick(now, tick, false);
+    cluster.fleet.hosts[new_host].kill_process();
+    assert_holder(&mut cluster, hung_hosts[0]);
 }

@@ -311,7 +311,7 @@ fn register_host_metrics(registry: &mut Registry, status: &ClusterStatus) {
     let unhosted_count = status.regions.iter().filter(|region| region.lacks_host).count();
     register_gauges(registry, &[
         ("cluster_hosts", "Connected remote hosts", hosts.len() as u64),
-        ("cluster_draining_hosts", "Remote hosts that are shutting down", draining_count as u64),
+        ("cluster_draining_hosts", "Remote hosts that are shutting down or hung", draining_count as u64),
         ("cluster_unhosted_regions", "Serving regions that no remote host runs", unhosted_count as u64),
     ]);
     let core_count: f64 = hosts.iter().filter(|host| !host.is_draining).map(|host| host.core_count).sum();
