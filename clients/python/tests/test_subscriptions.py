@@ -9,12 +9,12 @@ import sys
 from pathlib import Path
 
 import pytest
-from test_cluster import TIMEOUT_S, client, cluster_path, find_leader_pid
+from test_cluster import TIMEOUT_S, client, cluster_path, find_leader_pid, up_options
 
 import zinc_flux as zf
 from zinc_flux._cell_updates import UpdateDecoder
 
-__all__ = ["client", "cluster_path"]
+__all__ = ["client", "cluster_path", "up_options"]
 
 MANUAL = (Path(__file__).parents[3] / "docs" / "subscriptions.md").read_text(encoding="utf-8")
 
