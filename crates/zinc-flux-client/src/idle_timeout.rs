@@ -3,7 +3,7 @@
 //! Invariant: a body of any size passes over a slow connection, and a stalled one fails.
 
 use std::convert::Infallible;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -17,6 +17,10 @@ use tokio::time::timeout;
 use crate::error::BoxedError;
 
 const UPLOAD_CHUNK_BYTES: usize = 64 << 10;
+/// The part of an upload that the buffers of sockets and tunnels can hold, which hides its progress.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// By default, a node refuses a slower body.
+const MIN_UPLOAD_BYTES_PER_S: u64 = 2 << 10;
 
 /// A request body that reports each chunk which the connection accepts.
 struct UploadBody {
@@ -46,24 +50,38 @@ impl Body for UploadBody {
     }
 }
 
-/// Sends `request` with `body`, and waits for the response headers.
-pub(crate) async fn send_with_idle_timeout(
+/// Sends `request` with `body`, and waits for the response headers. While `body` may still be in
+/// buffers, `idle_timeout` restarts if `probe_node` returns true, because the node detects a stall.
+pub(crate) async fn send_with_idle_timeout<Probe: Future<Output = bool>>(
     request: RequestBuilder,
     body: Bytes,
     idle_timeout: Duration,
+    probe_node: impl Fn() -> Probe,
 ) -> Result<Response, BoxedError> {
+    let buffered_bytes = body.len().min(MAX_BUFFERED_BYTES) as u64;
+    let max_drain_time = Duration::from_secs(buffered_bytes / MIN_UPLOAD_BYTES_PER_S);
     let progress = Arc::new(Notify::new());
     let body = reqwest::Body::wrap(UploadBody {
         remaining_bytes: body,
         progress: progress.clone(),
     });
-    let mut response = pin!(request.body(body).send());
-    loop {
-        tokio::select! {
-            biased;
-            response = &mut response => return Ok(response?),
-            result = timeout(idle_timeout, progress.notified()) => result?,
+    let wait_for_stall = async {
+        let mut idle_time = Duration::ZERO;
+        loop {
+            let Err(error) = timeout(idle_timeout, progress.notified()).await else {
+                idle_time = Duration::ZERO;
+                continue;
+            };
+            idle_time += idle_timeout;
+            if idle_time >= max_drain_time || !probe_node().await {
+                return error;
+            }
         }
+    };
+    tokio::select! {
+        biased;
+        response = request.body(body).send() => Ok(response?),
+        error = wait_for_stall => Err(error.into()),
     }
 }
 
@@ -136,6 +154,33 @@ mod tests {
             stream.write_all(format_head(0).as_bytes()).await
         });
         assert_eq!(result.await, Ok(Bytes::new()));
+    }
+
+    /// The server reads the whole body at once, as the near end of a tunnel does.
+    #[tokio::test]
+    async fn buffered_upload_outlasts_the_timeout_while_the_node_answers_probes() {
+        let send_upload = async |body_bytes, is_node_alive| {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(async move {
+                let mut stream = listener.accept().await?.0;
+                let mut sink = tokio::io::sink();
+                let read_input = tokio::io::copy(&mut stream, &mut sink);
+                _ = timeout(Duration::from_secs(3), read_input).await;
+                stream.write_all(format_head(0).as_bytes()).await
+            });
+            let client = reqwest::Client::builder().no_proxy().build().unwrap();
+            let (body, idle_timeout) = (vec![0; body_bytes].into(), Duration::from_millis(200));
+            let probe_node = || std::future::ready(is_node_alive);
+            let result = send_with_idle_timeout(client.put(url), body, idle_timeout, probe_node);
+            result.await.is_ok()
+        };
+        let results = tokio::join!(
+            send_upload(1 << 20, true),
+            send_upload(1 << 20, false),
+            send_upload(2 << 10, true),
+        );
+        assert_eq!(results, (true, false, false));
     }
 
     #[tokio::test]

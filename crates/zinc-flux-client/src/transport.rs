@@ -331,7 +331,11 @@ impl Transport {
         if let Some(world_id) = &world_id {
             builder = builder.header(WORLD_HEADER, world_id);
         }
-        let response = send_with_idle_timeout(builder, body, request.attempt_timeout).await?;
+        let timeout = request.attempt_timeout;
+        let probe_node = || async move {
+            (self.probe_node(url, timeout).await).is_ok_and(|probe| probe.status().is_success())
+        };
+        let response = send_with_idle_timeout(builder, body, timeout, probe_node).await?;
         (self.world_pin).record_response(&world_id, response.headers());
         Ok(response)
     }
