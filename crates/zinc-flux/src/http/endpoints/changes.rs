@@ -202,12 +202,11 @@ impl ChangeReader {
         if self.cursor.is_none() {
             changes.cursor.feed_sequence = end;
         } else if has_every_command && changes.cursor.feed_sequence < end {
-            *changes = *self.read_commands().await?;
-            // Otherwise the next read would wait, although the region is ahead of `scan`. Each arrival is
-            // a command, so none is reported twice.
-            if changes.commands.last_sequence == end {
-                changes.cursor.log_index = changes.cursor.log_index.min(scan.origin);
-            }
+            // The arrivals and the log index stay those of the first read. The next line thus has the
+            // later arrivals once, and does not wait while the region is ahead of `scan`.
+            let later_changes = self.read_commands().await?;
+            changes.cursor.feed_sequence = later_changes.cursor.feed_sequence;
+            changes.commands = later_changes.commands;
         }
         (changes.commands.entries).retain(|entry| entry.sequence <= end);
         changes.cursor.feed_sequence = changes.cursor.feed_sequence.min(end);

@@ -98,6 +98,8 @@ struct RegionReader {
     sample: Option<Arc<Sample>>,
     /// How long the subscriber has waited for that sample.
     wait_duration: Duration,
+    /// Since when its changes have waited for a buffer.
+    deferral_time: Option<Instant>,
     progress: Progress,
 }
 
@@ -129,6 +131,7 @@ impl RegionReader {
             next_sample_time: Instant::now() + Duration::from_nanos(1),
             sample: None,
             wait_duration: Duration::ZERO,
+            deferral_time: None,
             progress: Progress::default(),
         })
     }
@@ -196,7 +199,7 @@ impl RegionReader {
     }
 
     fn record_progress(&mut self, progress: Progress) {
-        self.progress = progress;
+        (self.progress, self.deferral_time) = (progress, None);
         if let Some(sample) = self.sample.take() {
             (self.next_sample_time, self.wait_duration) = (sample.period_end, Duration::ZERO);
         }
@@ -266,19 +269,35 @@ impl Subscriber {
             self.check_access()?;
             let update = match self.build_update(self.period + MAX_LATENESS) {
                 Ok(update) => update,
-                // The token's unsent responses fill its buffers, so the changes wait for a later update.
-                Err(_) => {
-                    self.regions
-                        .iter_mut()
-                        .for_each(|reader| reader.sample = None);
+                Err(error) => {
                     sleep(self.period.min(HEARTBEAT_INTERVAL)).await;
-                    Bytes::from_static(&PING)
+                    self.defer_changes(&error)
                 }
             };
             if update.len() > PING.len() || Instant::now() >= heartbeat_time {
                 return Ok(update);
             }
         }
+    }
+
+    /// The token's unsent responses fill its buffers, so the changes wait for a later update. Returns
+    /// an update that reports `error` for each region whose values have waited for `MAX_LATENESS`.
+    fn defer_changes(&mut self, error: &ApiError) -> Bytes {
+        let mut output = Vec::new();
+        for (index, reader) in self.regions.iter_mut().enumerate() {
+            let is_late = reader.sample.take().is_some()
+                && reader
+                    .deferral_time
+                    .get_or_insert_with(Instant::now)
+                    .elapsed()
+                    >= MAX_LATENESS;
+            if is_late && reader.progress.problem_status.is_none() {
+                reader.progress.problem_status = Some(error.0.status);
+                encode_region_problem(index, &error.0, &mut output);
+            }
+        }
+        output.extend(PING);
+        output.into()
     }
 
     /// Ends the subscription after a revocation, and if another node may reach a region that this one cannot.

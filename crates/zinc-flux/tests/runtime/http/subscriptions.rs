@@ -1,5 +1,8 @@
 //! Subscriptions to live cells, and the mirrors that they share with change streams.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use reqwest::Method;
@@ -200,6 +203,51 @@ async fn a_region_without_a_quorum_is_reported_and_then_resumes() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn values_that_wait_for_a_stalled_subscriber_have_a_problem() {
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        // The quota admits one large update at a time.
+        http.limits.max_buffered_bytes = NonZeroU32::new(1000).unwrap();
+        http.limits.io_timeout_ms = NonZeroU32::new(600_000).unwrap();
+    });
+    let request = SubscriptionRequest {
+        regions: vec![RegionSelection::new(0, std::iter::repeat_n(1..2, 4096)); 4],
+        ..build_request(&[])
+    };
+    let builder = cluster.build_request(Method::POST, "/v1/subscriptions");
+    let body = serde_json::to_string(&request).unwrap();
+    let stalled_response = builder.body(body).send().await.unwrap();
+    assert_eq!(stalled_response.status(), 200);
+    let mut subscription = cluster.client.subscribe_cells(&request).unwrap();
+    subscription.receive_update().await.unwrap();
+
+    let is_reported = Cell::new(false);
+    let source = json!({"type": "source", "to": {"cell": 1}, "quantity": "ore", "amount": "1000000", "reason": "test"});
+    let send_commands = async {
+        while !is_reported.get() {
+            let operations = parse_operations([source.clone()]);
+            (cluster.client.execute_operations(0, operations).await).unwrap();
+        }
+    };
+    let wait_for_problem = async {
+        wait_for_update(&mut subscription, |regions| {
+            (regions[0].problem.as_ref()).is_some_and(|problem| problem.code == "overloaded")
+        })
+        .await;
+        is_reported.set(true);
+    };
+    tokio::join!(send_commands, wait_for_problem);
+
+    drop(stalled_response);
+    let range = cluster.client.read_cells(0, &Default::default()).await;
+    let expected = [range.unwrap().cells["ore"][1].0; 4096];
+    wait_for_update(&mut subscription, |regions| {
+        (regions.iter())
+            .all(|region| region.problem.is_none() && region.get_cells("ore") == Some(&expected))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_revocation_ends_a_subscription_and_frees_its_slot() {
     let cluster = HttpCluster::start(1);
@@ -290,4 +338,33 @@ async fn the_cells_of_a_change_line_include_exactly_its_commands() {
         () = check_lines => {}
         () = send_commands => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_stream_reports_each_arrival_once() {
+    const ACCOUNT_COUNT: u64 = 600;
+    let cluster = HttpCluster::start(3);
+    let mut stream = cluster.client.stream_changes(0, ChangeQuery::default());
+    stream.read_change_set().await.unwrap();
+    // An arrival from a neighbor is no command, so many fall between a scan and the next read of commands.
+    let send_commands = async {
+        for account in 1000..1000 + ACCOUNT_COUNT {
+            let carry = json!({"type": "carry", "account": account.to_string(), "to_region": 0});
+            let operations = parse_operations([build_mine(account, 1), carry]);
+            (cluster.client.execute_operations(1, operations).await).unwrap();
+            if account % 10 == 0 {
+                cluster.mine_ore(1).await;
+            }
+        }
+    };
+    let check_arrivals = async {
+        let mut accounts = BTreeSet::new();
+        while (accounts.len() as u64) < ACCOUNT_COUNT {
+            for account in stream.read_change_set().await.unwrap().arrived_accounts {
+                assert!(accounts.insert(account.0), "{account:?} has arrived twice");
+            }
+        }
+    };
+    let checks = async { tokio::join!(send_commands, check_arrivals) };
+    tokio::time::timeout(TIMEOUT, checks).await.unwrap();
 }
