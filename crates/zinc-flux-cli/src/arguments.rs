@@ -6,7 +6,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use zinc_flux::{SeedPeer, TickRate};
 use zinc_flux_api::Scope;
@@ -243,10 +243,10 @@ pub struct ConfigureNodeArguments {
     )]
     pub role: Role,
     /// The node's smallest failure domain [default: --host]
-    #[arg(long, env = "ZINC_FLUX_NODE_MACHINE")]
+    #[arg(long, env = "ZINC_FLUX_NODE_MACHINE", value_parser = NonEmptyStringValueParser::new())]
     pub machine: Option<String>,
     /// The rack or zone of the machine
-    #[arg(long, env = "ZINC_FLUX_NODE_RACK")]
+    #[arg(long, env = "ZINC_FLUX_NODE_RACK", value_parser = NonEmptyStringValueParser::new())]
     pub rack: Option<String>,
     /// The parent of the node's data directory
     #[arg(

@@ -1,4 +1,5 @@
 # The image that the repository's Dockerfile builds. The default tag is the chart's appVersion.
+# A tag is a string, so quote one that looks like a number, or use --set-string.
 image: {repository: zinc-flux, tag: ""}
 imagePullSecrets: []
 

@@ -70,6 +70,17 @@ fn node_takes_its_settings_from_the_environment_and_gets_no_secret_of_the_cluste
 }
 
 #[test]
+fn node_on_a_loopback_address_has_the_url_of_the_cluster_file() {
+    let workspace = Workspace::new();
+    workspace.run_command("credentials secrets 101=127.0.0.1:7401");
+    let output = configure_node(&workspace, &[("HOST", "127.0.0.1")]);
+    assert!(output.status.success(), "{output:?}");
+    let config = NodeConfig::load(workspace.get_path("config/node.toml")).unwrap();
+    let cluster_file = ClusterFile::load(workspace.get_path("secrets/cluster.json")).unwrap();
+    assert_eq!(config.http.unwrap().url, cluster_file.nodes[0].http_url);
+}
+
+#[test]
 fn bad_input_changes_no_file() {
     let workspace = create_credentials();
     workspace.assert_failure("credentials secrets 0=a.invalid:7401", 2, "already exists");
@@ -85,6 +96,9 @@ fn bad_input_changes_no_file() {
         ("SEEDS", "", "--seeds"),
         ("HOST", "pod:7400", "is not a DNS name"),
         ("DATA_DIR", "data", "expected an absolute path"),
+        ("DATADIR", "/data", "ZINC_FLUX_NODE_DATADIR is unknown"),
+        ("MACHINE", "", "--machine"),
+        ("RACK", "", "--rack"),
         ("CREDENTIALS", "missing", "missing/world-id"),
         ("SETTINGS", "clock_rat = 2", "unknown field `clock_rat`"),
         ("SETTINGS", "clock_rate = 0", "clock_rate is 0"),

@@ -106,11 +106,16 @@ pub fn write_node_config(
         parent.display(),
         "an absolute path",
     )?;
-    let config = NodeConfig {
+    let mut config = NodeConfig {
         role: node.role,
         data_dir: parent.join(format_node_directory(node.node_id)),
         ..node.layout.build_config(node.node_id, &template)
     };
+    // The credentials' cluster.json has HTTPS URLs, also for loopback addresses.
+    if let Some(http) = &mut config.http {
+        let address = node.layout.format_address(node.layout.http_port);
+        http.url = format!("https://{address}");
+    }
     let config = apply_settings(&config, &node.settings)?;
 
     let config_path = directory.join(CONFIG_FILE);
