@@ -16,7 +16,12 @@ const INITIAL_CAPACITY = 4096;
 const MAX_INLINE_TEXT_LENGTH = 32;
 
 export function createArgumentError(name: string, value: unknown, expected: string): Error {
-  const text = inspect(value, { depth: 1, maxStringLength: 80, breakLength: Infinity });
+  const text = inspect(value, {
+    depth: 1,
+    maxArrayLength: 2,
+    maxStringLength: 80,
+    breakLength: Infinity,
+  });
   return new InvalidArgumentError(`${name} is ${text}; expected ${expected}`);
 }
 

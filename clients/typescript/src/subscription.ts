@@ -10,6 +10,7 @@ import { checkUint32, createArgumentError, MessageSplitter } from "./bytes.js";
 import { type LiveRegion, UpdateDecoder } from "./cell-updates.js";
 import { MalformedResponseError } from "./errors.js";
 import { createMalformedError } from "./failures.js";
+import { checkObject } from "./fields.js";
 import { watchSignal } from "./signals.js";
 import type { Transport } from "./transport.js";
 
@@ -28,11 +29,24 @@ export interface SubscriptionRequest {
   }[];
 }
 
-function prepareRequest({ rateHz, quantities, regions }: SubscriptionRequest) {
+function mapObjects<Input, Output>(
+  name: string,
+  elements: readonly Input[],
+  convertElement: (element: Input) => Output,
+): Output[] {
+  if (!Array.isArray(elements)) throw createArgumentError(name, elements, "an array");
+  for (const element of elements) checkObject(`an element of ${name}`, element);
+  return elements.map(convertElement);
+}
+
+function prepareRequest(request: SubscriptionRequest) {
+  checkObject("request", request);
+  const { rateHz, quantities, regions } = request;
+  if (!Number.isFinite(rateHz)) throw createArgumentError("rateHz", rateHz, "a finite number");
   if (!Array.isArray(quantities)) throw createArgumentError("quantities", quantities, "an array");
-  const selections = regions.map(({ region, ranges }) => ({
+  const selections = mapObjects("regions", regions, ({ region, ranges }) => ({
     region: checkUint32("region", region),
-    ranges: ranges.map((range) => ({
+    ranges: mapObjects("ranges", ranges, (range) => ({
       first_cell: checkUint32("firstCell", range.firstCell),
       cell_count: checkUint32("cellCount", range.cellCount),
     })),

@@ -99,6 +99,14 @@ for (const signal of ["SIGKILL", "SIGSTOP"] as const) {
 test("a subscription ends at a mistake, an abort and a close, and outlives a removed region", async (context) => {
   const { sandbox, client } = await startWorld(context, 1);
   await assert.rejects(client.subscribeCells({ ...REQUEST, rateHz: 61 }).next(), /rate_hz is 61/);
+  for (const [fields, message] of [
+    [{ rateHz: Number.NaN }, /^rateHz is NaN/],
+    [{ regions: undefined }, /^regions is undefined/],
+    [{ regions: [{ region: 0, ranges: [null] }] }, /^an element of ranges is null/],
+  ] as const) {
+    const updates = client.subscribeCells({ ...REQUEST, ...fields } as never);
+    await assert.rejects(updates.next(), { name: "InvalidArgumentError", message });
+  }
   const controller = new AbortController();
   const aborted = client.subscribeCells(REQUEST, { signal: controller.signal });
   await aborted.next();
