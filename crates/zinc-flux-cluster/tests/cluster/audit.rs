@@ -315,8 +315,19 @@ fn commands_pass_a_marker_that_waits_for_its_turn() {
 
 #[test]
 fn only_the_download_waits_for_a_snapshot_job() {
+    // The cut of a small region is encoded by its read.
+    check_snapshot_jobs(CELL_COUNT, 1);
+}
+
+#[test]
+fn only_the_download_waits_for_the_snapshot_jobs_of_large_regions() {
+    // Two cuts and one read.
+    check_snapshot_jobs((1 << 17) + 1, 3);
+}
+
+fn check_snapshot_jobs(cell_count: u32, expected_job_count: usize) {
     let mut cluster = TestCluster::new(1, |config| config.min_snapshot_job_bytes = 0);
-    let plan = build_plan(1, 2, 10.0);
+    let plan = build_sized_plan(1, 2, 10.0, cell_count);
     cluster.create_world(&plan, &build_snapshots(&plan));
     let epoch = cluster.run_audit(0, true).result.epoch;
     let request = Request::Region(REGION_0, RegionRequest::ReadCutSnapshot { epoch });
@@ -327,11 +338,7 @@ fn only_the_download_waits_for_a_snapshot_job() {
     let jobs = Vec::from_iter(std::iter::from_fn(|| {
         cluster.get_core(0).poll_background_job()
     }));
-    assert_eq!(
-        jobs.len(),
-        1,
-        "the cut of a small region is encoded by its read"
-    );
+    assert_eq!(jobs.len(), expected_job_count);
     for job in jobs.into_iter().rev() {
         cluster.get_core(0).finish_background_job(now, job);
     }

@@ -58,15 +58,21 @@ fn large_snapshots_are_paced_and_do_not_delay_a_reader_of_commands() {
             "{results:?}"
         );
     }
+    // Three snapshots take 187 ms at the rate, and a scan may be 30 ms ahead of it.
+    assert!(
+        results[4].1 - results[1].1 >= Duration::from_millis(157),
+        "{results:?}"
+    );
 }
 
 #[test]
-fn the_most_readers_get_their_snapshots_before_their_requests_time_out() {
-    let results = read_snapshots(vec![None; 64]);
+fn readers_beyond_the_limit_are_refused_and_no_other_request_times_out() {
+    let results = read_snapshots(vec![None; 70]);
     assert!(
-        results.iter().all(|(error, _)| error.is_none()),
+        results[..64].iter().all(|(error, _)| error.is_none()),
         "{results:?}"
     );
+    assert_eq!(results[69].0, Some(RequestError::Overloaded));
 }
 
 #[test]
@@ -167,6 +173,15 @@ fn readers_lose_no_command_that_the_feed_evicts_before_their_scan() {
 
 #[test]
 fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
+    check_burst_retention(false);
+}
+
+#[test]
+fn region_drops_evicted_commands_although_it_has_a_reader() {
+    check_burst_retention(true);
+}
+
+fn check_burst_retention(keeps_reader: bool) {
     const COMMAND_COUNT: u64 = 100;
     let mut cluster = TestCluster::new(3, |_| {});
     let plan = build_sized_plan(3, 1, 0.1, 64);
@@ -190,11 +205,14 @@ fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
     }
     assert_eq!(sequences, Vec::from_iter(1..=COMMAND_COUNT));
 
-    // The region drops the evicted commands once it has executed others for 90 s without a reader.
+    // The region drops the evicted commands once it has executed others for 90 s.
     for _ in 0..46 {
         cluster.run_for(Duration::from_secs(2));
         let command = cluster.build_command(0, put.clone());
         cluster.execute_command(REGION_0, &command);
+        if keeps_reader {
+            cursor = read_changes(&mut cluster, Some(cursor)).cursor;
+        }
     }
     let page = read_changes(&mut cluster, Some(first_cursor)).commands;
     assert!(page.entries[0].sequence > 1);
