@@ -123,8 +123,17 @@ fn run_survives_the_restart_of_a_host() {
     let path = hosts.directories[0]
         .path()
         .join("history/observations.jsonl");
-    let regions = list_lost_regions(&std::fs::read_to_string(path).unwrap(), 1);
-    assert!(!regions.is_empty(), "no region of node 1 failed over");
+    let history = std::fs::read_to_string(path).unwrap();
+    let is_leader_change = |line: &&str| {
+        ["acquired", "released"]
+            .iter()
+            .any(|word| line.to_lowercase().contains(word))
+    };
+    assert!(
+        !list_lost_regions(&history, 1).is_empty(),
+        "no region of node 1 failed over:\n{}",
+        Vec::from_iter(history.lines().filter(is_leader_change)).join("\n")
+    );
 }
 
 fn wait_for_reports(benches: Vec<Bench>) -> Vec<Report> {
