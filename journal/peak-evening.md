@@ -73,3 +73,4 @@ The collapse needs the full size, because the directory's and the registry's tra
 8. With a complete registry at the start and budgets for hedges and evacuations, what limits the commands? Do direct connections cost less than the overlay?
 9. The 24 machines are saturated by the load itself. Does the whole workload pass on 48, with timeouts that follow the response time?
 10. Are its packed leaders the limit there? Do the accounts pass the checker, once a cut can be read from a former leader?
+11. Does a saturated cluster of 24 machines keep its ticks if it refuses payments while responses are late?
