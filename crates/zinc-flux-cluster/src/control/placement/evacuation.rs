@@ -2,9 +2,9 @@
 //!
 //! A commit needs the leader and one follower. One slow node in a replica set therefore only loses
 //! its leaderships, which copies nothing. A second one is replaced.
-//! A region with slow ticks and without commands stays, because nobody waits for its commits.
 //! Invariant: no new leader is overloaded, unless the slow node was nearly as busy.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zinc_flux_replication::{GroupId, NodeId};
@@ -13,19 +13,12 @@ use super::balance::{HIGH_LOAD, MIN_RELATIVE_GAP};
 use super::{Planner, rotate_to_leader};
 use crate::message::ReplicaNodes;
 
-/// The load of one command per second.
-const MIN_COMMAND_LOAD: f64 = 5e-6;
-
 impl Planner<'_> {
     /// Makes balancing give `node` no region to lead. Repairs may still use it.
     pub fn mark_slow(&mut self, node: NodeId) {
         if let Some(load) = self.nodes.get_mut(&node) {
             load.is_slow = true;
         }
-    }
-
-    fn is_active(&self, region: usize) -> bool {
-        self.is_fast(region) || self.region_loads[region].command_load >= MIN_COMMAND_LOAD
     }
 
     pub fn count_fast_regions(&self) -> usize {
@@ -54,11 +47,15 @@ impl Planner<'_> {
             .collect();
         let mut regions = Vec::from_iter((0..self.regions.len()).filter(|&region| {
             let nodes = self.get_region_nodes(region);
-            nodes.iter().any(|node| max_loads.contains_key(node))
-                && self.can_move_urgently(region)
-                && self.is_active(region)
+            nodes.iter().any(|node| max_loads.contains_key(node)) && self.can_move_urgently(region)
         }));
-        regions.sort_by_key(|&region| !self.is_fast(region));
+        // The budget goes to the regions whose commits the most ticks and commands wait for.
+        regions.sort_by_key(|&region| {
+            (
+                !self.is_fast(region),
+                Reverse(self.region_loads[region].command_load.to_bits()),
+            )
+        });
         let mut remaining_count = if may_copy { max_move_count } else { 0 };
         let (mut repaired_sets, mut moved_groups) = (BTreeMap::new(), Vec::new());
         let max_change_count = self.changes.len().saturating_add(max_region_count);

@@ -21,8 +21,7 @@ struct Scenario {
     state_bytes: u64,
     dead_nodes: Vec<NodeId>,
     slow_nodes: Vec<NodeId>,
-    /// The load of every region's commands.
-    command_load: f64,
+    max_evacuation_count: usize,
 }
 
 impl Scenario {
@@ -40,7 +39,7 @@ impl Scenario {
             state_bytes: 200_000,
             dead_nodes: Vec::new(),
             slow_nodes: Vec::new(),
-            command_load: 1e-5,
+            max_evacuation_count: usize::MAX,
         };
         for node in 0..node_count {
             scenario.add_node(node, node / nodes_per_machine, node / nodes_per_rack);
@@ -96,7 +95,7 @@ impl Scenario {
             RegionLoad {
                 leader: (live_nodes.len() == REPLICA_COUNT && !region.is_pinned)
                     .then(|| region.nodes[0]),
-                command_load: self.command_load,
+                command_load: 0.0,
                 is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
                 demand: Demand::for_region(
                     period,
@@ -117,7 +116,7 @@ impl Scenario {
         });
         self.plan_repairs(&mut planner);
         (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
-        planner.plan_evacuation(true, 4, usize::MAX);
+        planner.plan_evacuation(true, 4, self.max_evacuation_count);
         planner.plan_isolation(true, 4);
         planner.plan_relief(10);
         planner.plan_consolidation(60);

@@ -310,21 +310,24 @@ fn slow_nodes_do_not_make_their_sets_move() {
 }
 
 #[test]
-fn slow_regions_without_commands_stay_on_slow_nodes() {
+fn fast_regions_leave_slow_nodes_first_and_within_the_budget() {
     let mut scenario = Scenario::for_new_torus(72, 3);
-    scenario.command_load = 0.0;
+    scenario.max_evacuation_count = 10;
     scenario.slow_nodes = scenario
         .count_led_regions(false)
         .into_keys()
-        .step_by(5)
+        .step_by(3)
         .collect();
     let old_regions = scenario.view.regions.clone();
-    assert!(scenario.run_round() > 0);
+    scenario.run_round();
     let regions = old_regions.values().zip(scenario.view.regions.values());
-    for ((old, new), &period) in regions.zip(&scenario.periods) {
-        let must_move = period == FAST_PERIOD && scenario.slow_nodes.contains(&old.nodes[0]);
-        assert_eq!(old.nodes[0] != new.nodes[0], must_move);
-    }
+    let moves = regions
+        .zip(&scenario.periods)
+        .filter(|((old, new), _)| old.nodes != new.nodes);
+    assert_eq!(
+        Vec::from_iter(moves.map(|(_, &period)| period)),
+        [FAST_PERIOD; 10]
+    );
 }
 
 #[test]
