@@ -86,3 +86,8 @@ def test_the_manual_example_runs_and_a_mistake_raises(
         next(client.subscribe_cells({0: [range(17)]}, ["ore"], rate_hz=1))
     with pytest.raises(ValueError, match="step 1"):
         client.subscribe_cells({0: [range(0, 4, 2)]}, ["ore"], rate_hz=1)
+    with pytest.raises(TypeError, match="a list of ranges"):
+        client.subscribe_cells({0: range(4)}, ["ore"], rate_hz=1)  # type: ignore[dict-item]
+    names = iter(["ore"])
+    with client.subscribe_cells({0: [range(2)]}, names, rate_hz=1) as subscription:  # type: ignore[arg-type]
+        wait_for_cells(subscription, [1000, 1000])

@@ -122,6 +122,9 @@ class Subscription:
         ranges = {region: list(cells) for region, cells in regions.items()}
         if isinstance(quantities, str):
             raise TypeError(f"quantities is {quantities!r}; expected a list of names")
+        quantities = list(quantities)
+        if not all(isinstance(cells, range) for each in ranges.values() for cells in each):
+            raise TypeError("every value of regions must be a list of ranges, such as [range(4)]")
         if any(cells.step != 1 for each in ranges.values() for cells in each):
             raise ValueError("every range of regions must have step 1")
         selections = [
@@ -131,9 +134,9 @@ class Subscription:
             }
             for region, each in ranges.items()
         ]
-        body = {"rate_hz": rate_hz, "quantities": list(quantities), "regions": selections}
+        body = {"rate_hz": rate_hz, "quantities": quantities, "regions": selections}
         cell_counts = {region: sum(map(len, each)) for region, each in ranges.items()}
-        decoder = UpdateDecoder(cell_counts, list(quantities))
+        decoder = UpdateDecoder(cell_counts, quantities)
         self._reader = _UpdateReader(settings, body, decoder, is_client_closed)
         self._previous: object = self._reader.latest
         weakref.finalize(self, self._reader.stop_reading)
