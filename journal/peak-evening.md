@@ -1,6 +1,8 @@
 # The peak evening at full size
 
-## Questions
+## First series
+
+### Questions
 
 `peak_evening.toml` passes on one machine at a twentieth of its size, with a worst-minute command p99 of 94 ms on 4.6 cores. The full size would need
 about 90 cores and 30 GB of account state, so only separate machines can answer these:
@@ -11,7 +13,7 @@ about 90 cores and 30 GB of account state, so only separate machines can answer 
 
 The smallest cluster for that has 24 machines for the nodes, in three zones, and five for the players and the checker.
 
-## Answers
+### Answers
 
 **The world starts, and then collapses without a fault (N980).** No run reached its final cut, so no account was checked. The machines had 8 virtual cores and up to 51% CPU steal,
 and their network ran through tunnels on those cores. Each row is one run. The players' four hosts had 4 cores each, and were saturated too.
@@ -74,3 +76,74 @@ The collapse needs the full size, because the directory's and the registry's tra
 9. The 24 machines are saturated by the load itself. Does the whole workload pass on 48, with timeouts that follow the response time?
 10. Are its packed leaders the limit there? Do the accounts pass the checker, once a cut can be read from a former leader?
 11. Does a saturated cluster of 24 machines keep its ticks if it refuses payments while responses are late?
+
+### Runs
+
+Each row is one run, on machines of 8 virtual cores with 7 to 20% CPU steal and tunneled networks. Cores are user plus kernel time of the whole machines.
+Only runs F and G had the workload's faults and its burst.
+
+| Run | Machines | Build and settings | Result |
+|---|---|---|---|
+| A | 24 | Before the changes; 600 commands/s, no moves off slow nodes | Stable on 96 cores. The registry was still reading regions after 80 s |
+| B | 24 | The same at full load | Collapse within 30 s. Forwarded creations: 0.35 GB/s, their retransmissions 1.8 GB/s, and 4.5 GB/s after relaying. Repairs began a few seconds after the start |
+| C | 24 | Changes 1 to 4 | 97,000 commands/s, 72% of the ticks, 48 repairs. Shards that moved kept restarting their scans |
+| D | 24 | Also 5 to 7 | The world and its registry start in 41 s. 111,000 commands/s and 50% of the ticks, with all CPUs busy |
+| E | 24 | As D, with direct connections instead of the overlay | Worse: 47,000 connection timeouts. Name lookups took 17% of the profiled machine |
+| **F** | **48** | Also 8 | **279,000 commands/s and 96% of the ticks on 200 cores. It survived the burst, the slow machine, the restarts and the zone loss** |
+| G | 48 | Also 9, with `max_fast_region_count = 5` | Worse than F from the start, at 259,000/s. It did not recover from the burst: borders paused for up to 233 s |
+| H | 24 | Changes 1 to 9, and refusing payments while the median response takes over 150 ms | 57,000 commands/s and 55% of the ticks. No gain, so it was not kept |
+
+No run exported its whole final cut, so **no account was checked**. H read 19,667 regions, and then a new leader of the directory moved replicas.
+The link states (63 to 182 million per finished run) and the probes (19,333 in F) had no violation.
+
+### Changes
+
+They were measured in the groups above, not one by one.
+
+| | Change | Evidence for it |
+|---|---|---|
+| 1 | A large request is retransmitted as a short query. A receiver that holds it says so, which suppresses route queries and probes | Retransmitted commands fell from 1,800 to under 50 MB/s |
+| 2 | Clients probe a silent region with 2 KiB of commands, at its replicas | Each waiting creation went to another node about twice per second |
+| 3 | False alarms lengthen the replacement timeout | Every mass repair was for a node that was "dead" and still running |
+| 4 | A scan reads regions in order of their leaders | None by itself |
+| 5 | The world starts once the registry is complete, and scanning shards stay in place | 48,000 refused claims per second in C, and none of that wave in D |
+| 6 | Moves off slow nodes have a budget | From 55 to 10 per second, once it followed the fast regions. A new leader of the directory starts with a full one |
+| 7 | Clients have a budget for leaving a node that answers pings | Forwarded batches fell from 60,000 to 17,000 per second, and to 3,000 in F |
+| 8 | Timeouts follow the median response time | None by itself. Counting lost copies or slow disks in that median starved a test with intermittent paths |
+| 9 | A cut can be read from any replica that retains it | Exports failed after 3,000 to 14,000 regions, because leaders kept changing |
+
+I first kept slow regions without commands on slow machines, since they were nine tenths of the moves. Three simulated workloads then missed their border p99, so they move again, last.
+
+### Run F, before its faults
+
+| Phase, ms | Limit, typical / p99 | Typical | Slowest 1% from | Half of the machines | 90% | Last | Long tail |
+|---|---|---|---|---|---|---|---|
+| Wait for the tick to begin | | 1.5 | 14.0 | 1.3 | 2.8 | 5.1 | 2.3 |
+| Compute, replicate and sync | 0.68 / 2.57 | 10.2 | 67.6 | 9.9 | 19.3 | 43.3 | 23.9 |
+| Send to the neighbor | 0.07 / 0.41 | 0.3 | 38.9 | 0.0 | 4.1 | 4.9 | 0.9 |
+| Whole tick | 0.75 / 2.99 | 15.2 | 147 | 14.6 | 30.1 | 69.6 | 39.6 |
+| Command | 0.82 / 3.40 | 50.9 | 6,226 | 36.1 | 95.2 | 4,522 | 4,427 |
+
+| Thread time per second of a leader | First 90% by CPU | Last 10% |
+|---|---|---|
+| Computing, with TLS | 6.6% | 34.7% |
+| In the kernel | 3.6% | 11.9% |
+| On disk | 25.3% | 38.3% |
+| Waiting for a CPU | 23.7% | 53.7% |
+| Asleep | 40.8% | 0% |
+
+The limit is the `latency_floor` probe. The last machines had more work: two of the three worst executed 11,500 and 14,800 commands/s against a mean of 5,700,
+and the busiest node used a whole core. About 25,000 commands/s were shed throughout; the report does not say where. The third machine had syncs of 11 ms.
+
+| Fault | Result |
+|---|---|
+| Burst | The median command took 1.1 s, and 75 ms again 20 s later |
+| Zone loss | Regions resumed after a median of 208 ms, and at most 8.7 s. Three replicas after 97 s. 160,000 to 220,000 commands/s for the remaining 90 s |
+
+### What stands in the way
+
+1. **A payment to an offline account is three request and response pairs over up to three hops:** the shard, the region's trace, and the delivery. At 52,000 per second they are
+   about three quarters of a million relayed messages, and the kernel takes 58% of all CPU. Omitting the trace, or sending the delivery through the shard, would remove a third or more.
+2. **Placement counts 5 µs for such a command.** It therefore leaves hot leaders packed, and then takes them for slow nodes. Packing half as densely (G) was worse, so only those should spread.
+3. **A cluster without spare CPU does not shed enough (N980).** Lookups outlast the 500 ms that a batch waits and are repeated: G traced 125,000 accounts per second for 14,000 deliveries.
+   Replication traffic also rose from 0.7 to 2.5 to 4 GB/s while few repairs were planned. I did not separate snapshots from repeated appends; that is the next thing to count.
