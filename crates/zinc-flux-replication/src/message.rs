@@ -221,7 +221,7 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
     KeepAlive,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ChunkId {
     pub blob: BlobReference,
     pub offset: u32,

@@ -62,10 +62,9 @@ impl Replica {
                 chunks,
             } => {
                 if let Some(leadership) = &mut self.leadership {
-                    let (group, followers) = (self.consensus.group, &mut leadership.followers);
-                    followers.handle_blob_request(
+                    leadership.followers.handle_blob_request(
                         context,
-                        group,
+                        &self.consensus,
                         sender.replica,
                         snapshot_index,
                         chunks,

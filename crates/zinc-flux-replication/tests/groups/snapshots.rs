@@ -45,6 +45,30 @@ fn a_snapshot_above_the_packet_limit_arrives_in_chunks() {
 }
 
 #[test]
+fn a_download_does_not_wait_for_one_read_job_per_window() {
+    const WINDOW_BYTES: usize = 200;
+    const MEAN_JOB_MS: u32 = 100;
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(seed, 3, 1, Duration::ZERO);
+        cluster.config.max_whole_snapshot_bytes = WINDOW_BYTES;
+        for node in (0..2).map(NodeId) {
+            cluster.stop_node(node, true);
+            cluster.start_node(node);
+            cluster.wait_until(Cluster::is_healthy);
+            cluster.get_machine(node).max_job_ms = 2 * MEAN_JOB_MS;
+        }
+        cluster.proposal_probability = 0.0;
+        start_refill(&mut cluster);
+        let duration = cluster.wait_until(Cluster::is_healthy);
+        let window_count = (SNAPSHOT_BYTES / WINDOW_BYTES) as u32;
+        let max_duration = Duration::from_millis((window_count * MEAN_JOB_MS / 3).into());
+        assert!(duration < max_duration, "seed {seed}: {duration:?}");
+        let counters = cluster.get_replication(RECEIVER).get_counters();
+        assert!(counters.received_blob_bytes >= SNAPSHOT_BYTES as u64);
+    }
+}
+
+#[test]
 fn snapshots_that_take_ten_seconds_in_total_are_each_installed_once() {
     for group_count in [1, 2, 8] {
         let mut cluster = Cluster::start(1, 3, group_count, Duration::ZERO);

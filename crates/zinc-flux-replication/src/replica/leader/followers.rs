@@ -18,7 +18,7 @@ use crate::membership::{FULL_VOTER_COUNT, Member, Membership};
 use crate::message::{ChunkId, Readiness, ReplicaMessage, build_snapshot};
 use crate::peers::PeerChange;
 use crate::replica::consensus::Consensus;
-use crate::{GroupId, LogId, NodeId, ReplicaId};
+use crate::{LogId, NodeId, ReplicaId};
 
 /// The time after which an unacknowledged snapshot is sent again to a follower that responds.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -426,11 +426,11 @@ impl Followers {
         }
     }
 
-    /// Starts to read `chunks`, unless they are for an abandoned upload.
+    /// Sends or starts to read `chunks`, unless they are for an abandoned upload.
     pub fn handle_blob_request(
         &mut self,
         context: &mut Context,
-        group: GroupId,
+        consensus: &Consensus,
         replica: ReplicaId,
         snapshot_index: u64,
         chunks: Vec<ChunkId>,
@@ -439,7 +439,10 @@ impl Followers {
             && let Some(upload) = &mut follower.upload
             && upload.snapshot_index == snapshot_index
         {
-            if upload.start_read(context, group, follower.member, chunks) {
+            let receiver = follower.member;
+            if let Some(chunks) = upload.request_chunks(context, consensus.group, receiver, chunks)
+            {
+                send_blob_chunks(context, consensus, receiver, chunks);
                 follower.renew_snapshot_deadline(context);
             } else {
                 follower.upload = None;
@@ -457,11 +460,7 @@ impl Followers {
     ) {
         let follower = self.find_follower_mut(receiver.replica);
         if let Some(upload) = follower.and_then(|follower| follower.upload.as_mut()) {
-            upload.finish_read();
-            for (chunk, data) in chunks {
-                let message = ReplicaMessage::BlobChunk { chunk, data };
-                consensus.send_message(context, 0, receiver, message);
-            }
+            send_blob_chunks(context, consensus, receiver, upload.finish_read(chunks));
         }
     }
 
@@ -569,6 +568,18 @@ impl Followers {
             follower.probing_start_time = (follower.readiness == Readiness::Probing)
                 .then(|| follower.probing_start_time.unwrap_or(context.now));
         }
+    }
+}
+
+fn send_blob_chunks(
+    context: &mut Context,
+    consensus: &Consensus,
+    receiver: Member,
+    chunks: Vec<(ChunkId, Bytes)>,
+) {
+    for (chunk, data) in chunks {
+        let message = ReplicaMessage::BlobChunk { chunk, data };
+        consensus.send_message(context, 0, receiver, message);
     }
 }
 
