@@ -169,6 +169,8 @@ pub struct ArchivedWorld {
     pub input_checksum: u64,
     /// Whether an archiver has reported since the archive was last stopped.
     pub is_archived: bool,
+    /// Whether the recording was stopped, and no archiver has reported since.
+    pub is_recording_stopped: bool,
     /// The tokens.
     pub tokens: Vec<InheritedToken>,
     /// The names of the quantities, in order of ID.

@@ -55,6 +55,13 @@ impl Manifest {
                 archived_id: current_id
             });
         }
+        // A restored world records from its cut on, so a stop loses entries even if none is archived yet.
+        let current_world = self.get_current_world();
+        let is_restored = (self.worlds[current_world].parent.as_ref())
+            .is_some_and(|parent| parent.cut_unix_time_ms.is_some());
+        if world.is_recording_stopped && is_restored {
+            self.continue_after_gap(world.id.clone(), current_world);
+        }
         Ok(())
     }
 

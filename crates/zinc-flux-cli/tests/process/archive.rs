@@ -317,6 +317,37 @@ fn recording_resumes_with_new_balances_after_a_stop() {
 }
 
 #[test]
+fn stop_before_the_first_archiver_of_a_restored_world_lists_a_gap() {
+    let (cluster, archive) = (Cluster::start("world.toml --nodes 1"), Archive::new());
+    let wait_for_balance = |expected_balance| {
+        archive.wait_for_cut();
+        wait_until("the balance is archived", || {
+            (archive.read_balances(ACCOUNT).last()).is_some_and(|(sum, _)| *sum == expected_balance)
+        });
+    };
+    credit_account(&cluster, 5, "wage");
+    let archiver = archive.start_archiver(&cluster, "");
+    wait_for_balance(5);
+    archive.wait_for_cut();
+    drop((archiver, cluster));
+
+    let restored = archive.restore_world("");
+    restored.workspace.run_command("archive stop");
+    credit_account(&restored, 2, "wage");
+    let archiver = archive.start_archiver(&restored, "");
+    wait_for_balance(7);
+    let gaps = archive.list_contents()["gaps"].clone();
+    assert_eq!(list_elements(&gaps).len(), 1, "{gaps}");
+
+    // A restart of the archiver adds no gap.
+    drop(archiver);
+    credit_account(&restored, 1, "wage");
+    let _archiver = archive.start_archiver(&restored, "");
+    wait_for_balance(8);
+    assert_eq!(archive.list_contents()["gaps"], gaps);
+}
+
+#[test]
 fn stop_beside_a_running_archiver_does_not_count_balances_twice() {
     let (cluster, archive) = (Cluster::start("world.toml --nodes 1"), Archive::new());
     credit_account(&cluster, 5, "wage");

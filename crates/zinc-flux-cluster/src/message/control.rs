@@ -305,6 +305,8 @@ pub enum ControlResponse {
         input_checksum: u64,
         /// Whether an archiver has reported since the archive was last stopped.
         is_archived: bool,
+        /// Whether the recording was stopped, and no archiver has reported since.
+        is_recording_stopped: bool,
     },
 }
 

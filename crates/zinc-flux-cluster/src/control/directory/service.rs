@@ -451,6 +451,7 @@ impl DirectoryLeader {
                 ControlResponse::Origin {
                     input_checksum: plan.input_checksum,
                     is_archived: state.archive.is_some(),
+                    is_recording_stopped: state.is_recording_stopped,
                 }
             }
             Public(ControlRequest::ListAudits { max_count }) => {

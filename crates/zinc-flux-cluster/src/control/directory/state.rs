@@ -55,6 +55,9 @@ pub(in crate::control) struct DirectoryState {
     pub(super) format_version: u8,
     #[serde(skip)]
     pub(super) archive: Option<ArchiveRecord>,
+    /// Whether the recording was stopped, and no archiver has reported since.
+    #[serde(skip)]
+    pub(super) is_recording_stopped: bool,
 }
 
 /// One entry of the directory's log.
@@ -176,6 +179,7 @@ impl DirectoryState {
             &self.changes.recovery.node_check,
             // The fields of format 4.
             (&self.former_nodes, self.format_version, self.archive),
+            self.is_recording_stopped,
         ))
     }
 
@@ -200,8 +204,10 @@ impl DirectoryState {
                     let (node_check, remainder) = postcard::take_from_bytes(remainder)?;
                     state.changes.recovery.node_check = node_check;
                     if !remainder.is_empty() {
-                        (state.former_nodes, state.format_version, state.archive) =
-                            postcard::from_bytes(remainder)?;
+                        (
+                            (state.former_nodes, state.format_version, state.archive),
+                            state.is_recording_stopped,
+                        ) = postcard::from_bytes(remainder)?;
                     }
                 }
             }
@@ -236,6 +242,7 @@ impl DirectoryState {
             }
             DirectoryCommand::ConfirmLeadership => {}
             DirectoryCommand::SetArchive(record) => {
+                self.is_recording_stopped = record.is_none();
                 self.archive = record.map(|record| record.merge(self.archive))
             }
             DirectoryCommand::ActivateFormat { version, nodes } => {

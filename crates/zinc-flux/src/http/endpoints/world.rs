@@ -82,7 +82,8 @@ pub async fn get_archived_world(
     expect_response!(
         ControlResponse::Origin {
             input_checksum,
-            is_archived
+            is_archived,
+            is_recording_stopped
         } = response
     );
     let tokens = view.tokens.iter().map(|token| InheritedToken {
@@ -99,6 +100,7 @@ pub async fn get_archived_world(
             .collect(),
         input_checksum,
         is_archived,
+        is_recording_stopped,
         tokens: tokens.collect(),
         quantities: world
             .quantities
