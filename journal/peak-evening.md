@@ -147,3 +147,10 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
 2. **Placement counts 5 µs for such a command.** It therefore leaves hot leaders packed, and then takes them for slow nodes. Packing half as densely (G) was worse, so only those should spread.
 3. **A cluster without spare CPU does not shed enough (N980).** Lookups outlast the 500 ms that a batch waits and are repeated: G traced 125,000 accounts per second for 14,000 deliveries.
    Replication traffic also rose from 0.7 to 2.5 to 4 GB/s while few repairs were planned. I did not separate snapshots from repeated appends; that is the next thing to count.
+
+## Third series
+
+### Questions
+
+12. In run F, which regions and which kinds of command were late or shed, and what did their leaders and the kernel spend their CPU on? A twentieth of the size shows none of it.
+    That needs F's 48 machines for 80 s, without faults.

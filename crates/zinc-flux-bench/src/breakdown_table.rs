@@ -8,6 +8,8 @@ pub fn print_breakdown(output: &mut impl Write, breakdown: &Breakdown) -> io::Re
     print_phases(output, breakdown)?;
     print_shares(output, breakdown)?;
     print_machines(output, breakdown)?;
+    print_command_kinds(output, breakdown)?;
+    print_regions(output, breakdown)?;
     writeln!(
         output,
         "\nThe worst second has {:.0}% of the slowest 1% of the ticks.\n",
@@ -123,6 +125,50 @@ fn print_machines(output: &mut impl Write, breakdown: &Breakdown) -> io::Result<
             machine.cpu_wait_ratio,
             machine.sync_ms,
             machine.failover_count
+        )?;
+    }
+    Ok(())
+}
+
+fn print_command_kinds(output: &mut impl Write, breakdown: &Breakdown) -> io::Result<()> {
+    if !breakdown.command_kinds.is_empty() {
+        print_header(
+            output,
+            &["Command", "Count", "Late", "Shed", "p50 / p99, ms"],
+        )?;
+    }
+    for kind in &breakdown.command_kinds {
+        writeln!(
+            output,
+            "| {} | {} | {} | {} | {:.1} / {:.1} |",
+            kind.kind,
+            kind.command_count,
+            kind.late_count,
+            kind.shed_count,
+            kind.latency_ms.p50,
+            kind.latency_ms.p99
+        )?;
+    }
+    Ok(())
+}
+
+fn print_regions(output: &mut impl Write, breakdown: &Breakdown) -> io::Result<()> {
+    if !breakdown.slowest_regions.is_empty() {
+        print_header(
+            output,
+            &["Region", "Leader", "Its cores", "Commands", "Late", "Shed"],
+        )?;
+    }
+    for region in &breakdown.slowest_regions {
+        writeln!(
+            output,
+            "| {} | {} | {:.2} | {} | {} | {} |",
+            region.region.0,
+            region.leader,
+            region.leader_cpu_cores,
+            region.command_count,
+            region.late_count,
+            region.shed_count
         )?;
     }
     Ok(())

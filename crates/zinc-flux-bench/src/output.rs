@@ -121,6 +121,11 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
             0,
         ),
         ("worst_minute_command_p99_ms", worst_minute_p99_ms, 1),
+        (
+            "crowded_command_p99_ms",
+            report.crowded_command_latency_ms.p99,
+            1,
+        ),
         ("cpu_cores", performance.cpu_cores, 3),
         ("generator_cpu_cores", performance.generator_cpu_cores, 3),
         ("client_cpu_cores", performance.client_cpu_cores, 3),

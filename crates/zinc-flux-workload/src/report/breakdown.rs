@@ -1,6 +1,9 @@
 //! Where the time of the measured window went, by phase and by machine.
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::RegionId;
+
+use super::latency::Latency;
 
 /// The part of a report that `--breakdown` adds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +20,42 @@ pub struct Breakdown {
     pub mean_machine: MachineBreakdown,
     /// The share of the slowest 1% of the ticks that were scheduled in the worst second.
     pub worst_second_fraction: f64,
+    /// The commands of each kind.
+    pub command_kinds: Vec<CommandBreakdown>,
+    /// The regions with the most late commands under one leader, in descending order.
+    pub slowest_regions: Vec<RegionBreakdown>,
+}
+
+/// The commands of one kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CommandBreakdown {
+    /// The kind, such as `move` or `carry`.
+    pub kind: String,
+    /// The commands that arrived in the window.
+    pub command_count: u64,
+    /// Those that took over 100 ms, were shed or got no answer.
+    pub late_count: u64,
+    /// Those that were shed.
+    pub shed_count: u64,
+    /// The latency of the completed ones.
+    pub latency_ms: Latency,
+}
+
+/// The commands of one region under one leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RegionBreakdown {
+    /// The region.
+    pub region: RegionId,
+    /// The index of the leader's node.
+    pub leader: u32,
+    /// User plus system CPU of that node in the whole window.
+    pub leader_cpu_cores: f64,
+    /// The commands that arrived in the window.
+    pub command_count: u64,
+    /// Those that took over 100 ms, were shed or got no answer.
+    pub late_count: u64,
+    /// Those that were shed.
+    pub shed_count: u64,
 }
 
 /// The duration of one phase.

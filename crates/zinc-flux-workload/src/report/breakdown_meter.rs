@@ -9,12 +9,15 @@ use std::ops::Range;
 use zinc_flux_ledger::RegionId;
 
 use super::breakdown::{Breakdown, MachineBreakdown, PhaseBreakdown, TimeShares};
+use super::command_breakdown::CommandMeter;
 use super::latency::{LatencyHistogram, to_milliseconds};
 use super::samples::SampleInterval;
 use super::series::Series;
 use crate::check::timeline::Tick;
 use crate::file::Deployment;
-use crate::history::{HardwareLatencies, ResourceSample, to_microseconds};
+use crate::history::{
+    CommandObservation, HardwareLatencies, ReplyOutcome, ResourceSample, to_microseconds,
+};
 use crate::plan::Plan;
 
 const PHASE_NAMES: [&str; 5] = [
@@ -66,6 +69,7 @@ pub(super) struct BreakdownMeter {
     nodes: Vec<NodeTotals>,
     machines: Vec<PhaseHistograms>,
     seconds: Series<LatencyHistogram>,
+    commands: CommandMeter,
     pub hardware: Option<HardwareLatencies>,
 }
 
@@ -99,6 +103,7 @@ impl BreakdownMeter {
             nodes: vec![NodeTotals::default(); deployment.get_process_count() as usize],
             machines: vec![create_histograms(); deployment.get_machine_count() as usize],
             seconds: Series::new(plan, LatencyHistogram::create_coarse()),
+            commands: CommandMeter::default(),
             hardware: None,
         }
     }
@@ -163,11 +168,22 @@ impl BreakdownMeter {
         }
     }
 
-    /// Adds a completed command, which counts for the latest leader of `region`.
-    pub fn add_command(&mut self, region: RegionId, scheduled_us: u64, end_us: u64) {
-        let leader = (self.regions.get(region.0 as usize)).and_then(|region| region.leaders.last());
+    /// Adds a command, which counts for the latest leader of its region.
+    pub fn add_command(
+        &mut self,
+        command: &CommandObservation,
+        end_us: u64,
+        outcome: ReplyOutcome,
+    ) {
+        let scheduled_us = command.scheduled_us;
+        let region = self.regions.get(command.region.0 as usize);
+        let leader = region.and_then(|region| region.leaders.last());
         if let Some(&(_, node)) = leader.filter(|_| self.window_us.contains(&scheduled_us)) {
-            self.record_sample(node, COMMAND, end_us.saturating_sub(scheduled_us));
+            let latency_us = end_us.saturating_sub(scheduled_us);
+            (self.commands).add_command(command, node, latency_us, outcome);
+            if outcome.is_completed() {
+                self.record_sample(node, COMMAND, latency_us);
+            }
         }
     }
 
@@ -219,6 +235,10 @@ impl BreakdownMeter {
             worst_second_fraction: (self.seconds.values.iter())
                 .map(|second| second.calculate_tail_share(ticks))
                 .fold(0.0, f64::max),
+            command_kinds: self.commands.describe_kinds(),
+            slowest_regions: self.commands.describe_slowest_regions(|node| {
+                divide(self.nodes[node as usize].cpu_us, self.measure_window_us())
+            }),
         }
     }
 

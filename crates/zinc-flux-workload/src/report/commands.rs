@@ -27,6 +27,8 @@ struct CommandSecond {
 pub(super) struct CommandSeries {
     crowded_region: Option<RegionId>,
     series: Series<CommandSecond>,
+    crowded_latency: LatencyHistogram,
+    crowded_shed_count: u64,
 }
 
 impl CommandSeries {
@@ -41,6 +43,8 @@ impl CommandSeries {
         Self {
             crowded_region,
             series: Series::new(plan, second),
+            crowded_latency: LatencyHistogram::default(),
+            crowded_shed_count: 0,
         }
     }
 
@@ -66,6 +70,10 @@ impl CommandSeries {
                 true => second.uncrowded_latency.record_sample(latency_us),
                 false => second.uncrowded_failure_count += 1,
             }
+        } else if outcome == ReplyOutcome::Shed {
+            self.crowded_shed_count += 1;
+        } else {
+            self.crowded_latency.record_sample(latency_us);
         }
     }
 
@@ -74,12 +82,15 @@ impl CommandSeries {
         let seconds = self.series.values;
         for (second, output) in seconds.iter().zip(&mut report.time_series) {
             output.command_latency_ms = second.latency.calculate_percentiles();
+            output.uncrowded_command_p99_ms = calculate_p99_ms(std::slice::from_ref(second));
             output.completed_command_count = second.completed_count;
             output.shed_command_count = second.shed_count;
         }
         let minutes = seconds.windows(MINUTE_S.min(seconds.len()));
         report.worst_minute_command_p99_ms = minutes.map(calculate_p99_ms).fold(0.0, f64::max);
         report.crowded_region = self.crowded_region;
+        report.crowded_command_latency_ms = self.crowded_latency.calculate_percentiles();
+        report.crowded_shed_command_count = self.crowded_shed_count;
     }
 }
 

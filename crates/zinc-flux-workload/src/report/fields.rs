@@ -39,6 +39,10 @@ pub struct Report {
     pub worst_minute_command_p99_ms: f64,
     /// The region to which the workload sends the most commands.
     pub crowded_region: Option<RegionId>,
+    /// The commands of `crowded_region` during the load that were not shed.
+    pub crowded_command_latency_ms: Latency,
+    /// Those that were shed.
+    pub crowded_shed_command_count: u64,
     /// The commands of each quiet group.
     pub quiet_groups: Vec<QuietGroupReport>,
     /// The time from the start of the first node process until every region had a leader.
@@ -85,6 +89,8 @@ pub struct SecondReport {
     pub border_max_ms: f64,
     /// The latency of the commands that arrived in this second and were not shed.
     pub command_latency_ms: Latency,
+    /// The p99 of this second's commands by the rule of [`Report::worst_minute_command_p99_ms`].
+    pub uncrowded_command_p99_ms: f64,
     /// The commands that were applied or refused in this second.
     pub completed_command_count: u64,
     /// The shed commands that arrived in this second.

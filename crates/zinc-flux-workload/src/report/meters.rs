@@ -379,13 +379,8 @@ impl Listener for Meters {
         }
         self.commands.add_command(command, end_us, outcome);
         self.quiet_groups.add_command(command, end_us, outcome);
-        if let Some(breakdown) = self
-            .latencies
-            .breakdown
-            .as_mut()
-            .filter(|_| outcome.is_completed())
-        {
-            breakdown.add_command(command.region, command.scheduled_us, end_us);
+        if let Some(breakdown) = &mut self.latencies.breakdown {
+            breakdown.add_command(command, end_us, outcome);
         }
         if outcome != ReplyOutcome::Shed {
             (self.latencies.faults).add_command(command.scheduled_us, end_us);

@@ -7,6 +7,7 @@
 mod breakdown;
 mod breakdown_meter;
 mod carries;
+mod command_breakdown;
 mod commands;
 mod delivery;
 mod faults;
@@ -26,7 +27,9 @@ use std::sync::Arc;
 use crate::check::Checker;
 use crate::history::Observation;
 use crate::plan::Plan;
-pub use breakdown::{Breakdown, MachineBreakdown, PhaseBreakdown, TimeShares};
+pub use breakdown::{
+    Breakdown, CommandBreakdown, MachineBreakdown, PhaseBreakdown, RegionBreakdown, TimeShares,
+};
 pub use faults::FaultReport;
 pub use fields::{Report, SecondReport};
 pub use latency::{Latency, LatencyHistogram};

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{AccountId, CommandKey, QuantityId, RegionId};
 use zinc_flux_workload::history::{
-    CommandObservation, PlayerAction, ReplyObservation, ReplyOutcome, ResourceSample,
+    CommandObservation, PlayerAction, RegionEvent, RegionObservation, ReplyObservation,
+    ReplyOutcome, ResourceSample,
 };
 use zinc_flux_workload::{Observation, Players, Report, ReportBuilder};
 
@@ -18,6 +19,18 @@ const SECOND_US: u64 = 1_000_000;
 /// `get_reply(region, second, index)` returns a latency in milliseconds and an outcome.
 fn build_report(get_reply: impl Fn(RegionId, u64, u64) -> Option<(u64, ReplyOutcome)>) -> Report {
     let mut builder = ReportBuilder::new(build_plan(&["run.warmup_s=0", "run.duration_s=180"]));
+    builder.enable_breakdown();
+    for (node, region) in (0..).zip([CENTER, RegionId(0)]) {
+        builder.record(Observation::Region(RegionObservation {
+            node,
+            region,
+            time_us: 0,
+            event: RegionEvent::Acquired {
+                term: 1,
+                tick_number: 0,
+            },
+        }));
+    }
     for number in 0..180 * 200 {
         let (second, index) = (number / 200, number % 100);
         let region = [CENTER, RegionId(0)][number as usize / 100 % 2];
@@ -100,6 +113,36 @@ fn series_has_latencies_by_arrival_and_completions_by_reply() {
         (100, 0)
     );
     assert_close(totals.completed_commands_per_s * 180.0, 35_900.0, 1e-9);
+    assert_eq!(seconds[0].uncrowded_command_p99_ms, f64::MAX);
+    assert_close(seconds[1].uncrowded_command_p99_ms, 10.0, 0.01);
+}
+
+#[test]
+fn late_commands_are_attributed_to_their_regions_and_kinds() {
+    let report = build_report(|region, second, index| match (region, second) {
+        (CENTER, 0..3) => Some((300, ReplyOutcome::Applied)),
+        (CENTER, 3) if index < 7 => Some((0, ReplyOutcome::Shed)),
+        (_, 4) if index == 0 => None,
+        _ => Some((100, ReplyOutcome::Applied)),
+    });
+    assert_eq!(report.crowded_shed_command_count, 7);
+    assert_close(report.crowded_command_latency_ms.p99, 300.0, 0.01);
+    let breakdown = report.breakdown.unwrap();
+    let regions = (breakdown.slowest_regions.iter()).map(|region| {
+        (
+            region.region,
+            region.leader,
+            region.late_count,
+            region.shed_count,
+        )
+    });
+    assert_eq!(
+        Vec::from_iter(regions),
+        [(CENTER, 0, 308, 7), (RegionId(0), 1, 1, 0)]
+    );
+    let kinds = (breakdown.command_kinds.iter())
+        .map(|kind| (kind.kind.as_str(), kind.command_count, kind.late_count));
+    assert_eq!(Vec::from_iter(kinds), [("move", 36_000, 309)]);
 }
 
 #[test]
