@@ -11,6 +11,7 @@ import base64
 import contextlib
 import http.client
 import json
+import multiprocessing
 import os
 import random
 import re
@@ -27,7 +28,9 @@ from typing import Any
 SMALL_REGION_COUNT = 3
 TIMEOUT_S = 900
 STEP_NAMES = ("audit", "backup", "write", "move", "kill", "wipe", "replace", "restart")
-STEP_NAMES += ("first_use", "remove")
+STEP_NAMES += ("first_use", "remove", "fill")
+FILLER_BYTES = 60_000
+RECEIVED_METRIC = "blob_received_bytes_total"
 
 
 def generate_key() -> str:
@@ -129,10 +132,38 @@ class Cluster:
 
     def list_regions(self) -> list[dict[str, Any]]:
         """Returns the status of each region."""
+        connection = self.connect(self.list_running_nodes()[0])
         regions: list[dict[str, Any]] = json.loads(
-            self.send_request(self.connect(0), "/v1/status")[1]
+            self.send_request(connection, "/v1/status")[1]
         )["regions"]
         return regions
+
+    def list_running_nodes(self) -> list[int]:
+        """Returns the nodes that have not been killed."""
+        return [index for index, node in enumerate(self.nodes) if "pid" in node]
+
+    def read_metric(self, name: str) -> dict[int, int]:
+        """Returns the value of the metric `name` on each running node."""
+        values = {}
+        for node in self.list_running_nodes():
+            text = self.send_request(self.connect(node), "/metrics")[1].decode()
+            values[node] = int(re.findall(rf"(?m)^\w*{name} (\d+)", text)[0])
+        return values
+
+    def execute_operation(self, region: int, operation: dict[str, object]) -> int:
+        """Returns the HTTP status of a command with one operation, which is 200 or 409."""
+        path, key = f"/v1/regions/{region}/commands", generate_key()
+        with contextlib.closing(
+            self.connect(self.list_running_nodes()[0])
+        ) as connection:
+            status, body = 503, b""
+            while status == 503:
+                status, body = self.send_request(
+                    connection, path, {"operations": [operation]}, key
+                )
+        if status != 200 and b"limit_exceeded" not in body:
+            raise RuntimeError(f"{operation['type']} in region {region} got {body!r}")
+        return status
 
     def run_cli(self, *arguments: str) -> str:
         """Runs a command of `zinc-flux`, and returns its duration."""
@@ -195,15 +226,28 @@ class Cluster:
 
 
 class LatencyProbe:
-    """Sends a command to each region every 10 ms, and retries it on the next node."""
+    """Sends a command to each region every 10 ms, and retries it on the next node.
+
+    It runs in its own process, so that no step holds its interpreter lock.
+    """
 
     def __init__(self, cluster: Cluster, regions: range) -> None:
         self._cluster = cluster
         self._samples: list[float] = []
+        context = multiprocessing.get_context("fork")
+        self._pipe, self._child_pipe = context.Pipe()
+        context.Process(
+            target=self._serve_samples, args=(regions,), daemon=True
+        ).start()
+
+    def _serve_samples(self, regions: range) -> None:
         for region in regions:
             threading.Thread(
                 target=self._send_commands, args=(region,), daemon=True
             ).start()
+        while self._child_pipe.recv():
+            samples, self._samples = self._samples, []
+            self._child_pipe.send(samples)
 
     def _send_commands(self, region: int) -> None:
         cluster, node = self._cluster, 0
@@ -225,7 +269,8 @@ class LatencyProbe:
 
     def take_summary(self) -> str:
         """Returns the latencies since the last call."""
-        samples, self._samples = sorted(self._samples), []
+        self._pipe.send(True)
+        samples = sorted(self._pipe.recv())
         if not samples:
             return "no reply"
         return f"p99 {samples[len(samples) * 99 // 100]:.0f} max {samples[-1]:.0f} ms"
@@ -251,9 +296,7 @@ class Steps:
         self.print_phase(f"audit in {self._cluster.run_cli('audit')}")
 
     def run_backup(self) -> None:
-        path = (
-            self._arguments.backup_directory or self._arguments.directory
-        ) / "large.backup"
+        path = self._arguments.scratch_directory / "large.backup"
         duration = self._cluster.run_cli("backup", str(path))
         self.print_phase(f"backup of {path.stat().st_size >> 20} MiB in {duration}")
         path.unlink()
@@ -310,6 +353,44 @@ class Steps:
             output = subprocess.check_output([*command, *map(str, numbers)], text=True)
             self.print_phase(output.strip())
 
+    def run_fill(self) -> None:
+        """Fills the first large region to its limit, and checks that a carry to it is refused at the sender."""
+        cluster, arguments, region = self._cluster, self._arguments, SMALL_REGION_COUNT
+        traveler = str(arguments.region_count * arguments.accounts_per_region)
+
+        def put_entry(region: int, account: str) -> int:
+            value = base64.b64encode(os.urandom(FILLER_BYTES)).decode()
+            put = {"type": "put", "account": account, "key": "filler", "value": value}
+            return cluster.execute_operation(region, {**put})
+
+        def carry_traveler() -> int:
+            carry = {"type": "carry", "account": traveler, "to_region": region}
+            return cluster.execute_operation(region - 1, carry)
+
+        def is_traveler_in(region: int) -> bool:
+            connection = cluster.connect(cluster.list_running_nodes()[0])
+            _, body = cluster.send_request(connection, f"/v1/accounts/{traveler}")
+            account = json.loads(body)
+            return account.get("region") == region and not account.get("in_transit_to")
+
+        put_entry(region - 1, traveler)
+        filled_accounts = []
+        for account in map(str, range(0, int(traveler), arguments.region_count)):
+            if put_entry(region, account) == 409:
+                break
+            filled_accounts.append(account)
+        else:
+            raise RuntimeError(f"region {region} has room after a put to every account")
+        self.print_phase(f"full after {len(filled_accounts)} puts")
+        if carry_traveler() != 409 or not is_traveler_in(region - 1):
+            raise RuntimeError(f"a carry to the full region {region} has left")
+        for account in filled_accounts[-20:]:
+            deletion = {"type": "delete", "account": account, "key": "filler"}
+            cluster.execute_operation(region, {**deletion})
+        duration = measure_wait(lambda: carry_traveler() == 200)
+        measure_wait(lambda: is_traveler_in(region))
+        self.print_phase(f"carry refused, and accepted {duration} after a deletion")
+
     def run_remove(self) -> None:
         """Removes the last large region. No later step may use its accounts."""
         region = SMALL_REGION_COUNT + self._arguments.region_count - 1
@@ -342,9 +423,27 @@ class Steps:
         self.run_kill(wipes_disk=True)
 
     def run_replace(self) -> None:
-        """Loses the last node for good. It needs four or more nodes, and must be the last step."""
-        node = len(self._cluster.nodes) - 1
-        self._cluster.kill_node(node)
+        """Loses the node with the most state for good. It needs four or more nodes, and must be the last step."""
+        cluster = self._cluster
+        live_bytes = cluster.read_metric("blob_live_bytes")
+        node = max(live_bytes, key=live_bytes.__getitem__)
+        metrics = {"read": "blob_read_bytes_total", "received": RECEIVED_METRIC}
+        initial_totals = {name: cluster.read_metric(name) for name in metrics.values()}
+        leaders = [region["leader"] for region in cluster.list_regions()]
+        cluster.kill_node(node)
+        kill_time = time.monotonic()
+        contents = f"{live_bytes[node] >> 20} MiB and {leaders.count(node)} leaders"
+        self.print_phase(f"loss of node {node} with {contents}")
+        shutil.rmtree(cluster.directory / f"node-{node}")
+
+        def count_received_bytes() -> int:
+            totals = cluster.read_metric(RECEIVED_METRIC).items()
+            return sum(
+                total - initial_totals[RECEIVED_METRIC][n] for n, total in totals
+            )
+
+        measure_wait(lambda: count_received_bytes() > 1 << 20)
+        print(f"repair began after {time.monotonic() - kill_time:.1f} s", flush=True)
 
         def is_repaired(region: dict[str, Any]) -> bool:
             replicas = region["replicas"]
@@ -357,7 +456,13 @@ class Steps:
         duration = measure_wait(
             lambda: all(map(is_repaired, self._cluster.list_regions()))
         )
-        self.print_phase(f"node {node} replaced after {duration}")
+        self.print_phase(f"repair ended after a further {duration}")
+        for label, name in metrics.items():
+            sizes = {
+                node: (total - initial_totals[name][node]) >> 20
+                for node, total in cluster.read_metric(name).items()
+            }
+            print(f"MiB {label} by node: {sizes}", flush=True)
 
     def run_restart(self) -> None:
         nodes = range(len(self._cluster.nodes))
@@ -383,14 +488,17 @@ def main() -> None:
     parser.add_argument("--http-port", type=int, default=14300)
     parser.add_argument("--active-accounts", type=int, default=150_000)
     parser.add_argument("--write-s", type=float, default=60)
-    parser.add_argument("--backup-directory", type=Path)
+    parser.add_argument(
+        "--scratch-directory", type=Path, help="for the import file and the backup"
+    )
     default_steps = ["audit", "backup", "write", "kill", "wipe", "restart"]
     parser.add_argument("--steps", nargs="+", choices=STEP_NAMES, default=default_steps)
     arguments = parser.parse_args()
     # The probes must not wait for another thread of this process.
     sys.setswitchinterval(0.0002)
     arguments.directory.mkdir(parents=True)
-    import_path = arguments.directory / "world.jsonl"
+    arguments.scratch_directory = arguments.scratch_directory or arguments.directory
+    import_path = arguments.scratch_directory / "world.jsonl"
     account_count = arguments.region_count * arguments.accounts_per_region
     write_import(
         import_path, arguments.region_count, account_count, arguments.state_bytes
