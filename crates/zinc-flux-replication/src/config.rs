@@ -53,8 +53,8 @@ pub struct ReplicationConfig {
     pub is_one_node_world: bool,
     /// The most idle groups that one slice of a sweep visits. Fewer start an election or send a message.
     pub max_slice_group_count: usize,
-    /// Larger data of a snapshot is stored and sent as a blob. It is also the most that a follower
-    /// requests at once, and must be positive.
+    /// Larger data of a snapshot is stored and sent as a blob. It is also the smallest window of a
+    /// follower's download, and must be positive.
     pub max_whole_snapshot_bytes: usize,
     /// Decodes the snapshots that have blobs or are large.
     pub decode_state: StateDecoder,

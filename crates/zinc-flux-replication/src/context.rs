@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub timers: BTreeSet<(Duration, GroupId)>,
     /// Leaders that wait for their turn to send a snapshot.
     pub snapshot_queue: VecDeque<GroupId>,
+    /// The groups whose state refers to a damaged blob, each with the time at which that was found.
+    pub damaged_groups: std::collections::BTreeMap<GroupId, Duration>,
     pub store_tasks: VecDeque<StoreTask>,
     pub events: VecDeque<GroupEvent>,
     pub counters: ReplicationCounters,

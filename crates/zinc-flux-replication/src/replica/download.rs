@@ -1,6 +1,6 @@
 //! Fetches the blobs of a leader's snapshot that this node's store lacks, and then decodes it.
 //!
-//! Invariant: the receiver requests each chunk, within a fixed window, and stops while its disk is behind.
+//! Invariant: the receiver requests each chunk, within a bounded window, and stops while its disk is behind.
 //! Neither the connection's queue nor memory therefore grows with the snapshot. Any progress renews the
 //! timeouts of both sides, and a later snapshot reuses the blobs that have arrived.
 
@@ -13,17 +13,18 @@ use rustc_hash::FxHashMap;
 use zinc_flux_blob::{Blob, BlobReference, Manifest, Snapshot};
 
 use super::consensus::Consensus;
+use super::download_window::{ChunkRequest, DownloadWindow};
 use crate::context::Context;
 use crate::membership::Member;
 use crate::message::{ChunkId, ReplicaMessage};
 use crate::store_job::{ReceivedBlob, StoreTask};
 use crate::{LoadedSnapshot, NodeId};
 
-/// The window is `max_whole_snapshot_bytes`, and holds this many full chunks.
+/// The smallest window is `max_whole_snapshot_bytes`, and holds this many full chunks.
 const CHUNKS_PER_WINDOW: usize = 4;
 /// Bounds the size of a request for small blobs.
 pub(super) const MAX_REQUESTED_CHUNK_COUNT: usize = 256;
-/// The received blobs are written as one pack once they have the size of this many windows.
+/// The received blobs are written as one pack once they have the size of this many smallest windows.
 const WINDOWS_PER_PACK: usize = 16;
 /// How often the sender learns that the download continues.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -54,7 +55,8 @@ pub(super) struct Download {
     missing_blobs: VecDeque<BlobReference>,
     next_offset: u32,
     /// The requested chunks in order, each with its contents once they have arrived.
-    window: VecDeque<(ChunkId, Option<Bytes>)>,
+    window: VecDeque<(ChunkId, Option<Bytes>, ChunkRequest)>,
+    window_limit: DownloadWindow,
     /// The chunks that have left the window before the last one of their blob.
     partial_blob: Vec<Bytes>,
     unwritten_blobs: Vec<ReceivedBlob>,
@@ -94,6 +96,7 @@ impl Download {
             missing_blobs: missing_blobs.into(),
             next_offset: 0,
             window: VecDeque::new(),
+            window_limit: DownloadWindow::new(context.config.max_whole_snapshot_bytes),
             partial_blob: Vec::new(),
             unwritten_blobs: Vec::new(),
             unwritten_bytes: 0,
@@ -146,14 +149,16 @@ impl Download {
 
     pub fn receive_chunk(&mut self, context: &mut Context, chunk: ChunkId, data: &[u8]) {
         let slot = (self.window.iter_mut())
-            .find(|(requested, contents)| *requested == chunk && contents.is_none());
-        let Some((_, contents)) = slot.filter(|_| data.len() == chunk.get_range().len()) else {
+            .find(|(requested, contents, _)| *requested == chunk && contents.is_none());
+        let Some((_, contents, request)) = slot.filter(|_| data.len() == chunk.get_range().len())
+        else {
             return;
         };
         *contents = Some(Bytes::copy_from_slice(data));
+        self.window_limit.record_response(context.now, *request);
         context.counters.received_blob_bytes += data.len() as u64;
         self.record_progress(context.now);
-        while let Some((chunk, contents)) = self.window.pop_front_if(|slot| slot.1.is_some()) {
+        while let Some((chunk, contents, _)) = self.window.pop_front_if(|slot| slot.1.is_some()) {
             self.partial_blob.extend(contents);
             let size_bytes = chunk.blob.size_bytes as usize;
             if chunk.get_range().end == size_bytes {
@@ -249,8 +254,9 @@ impl Download {
 
     /// Adds chunks to the window, and to `chunks`.
     fn fill_window(&mut self, context: &Context, chunks: &mut Vec<ChunkId>) {
-        let max_window_bytes = context.config.max_whole_snapshot_bytes;
-        let max_chunk_bytes = max_window_bytes.div_ceil(CHUNKS_PER_WINDOW) as u32;
+        let max_window_bytes = self.window_limit.get_size_bytes();
+        let max_chunk_bytes =
+            (context.config.max_whole_snapshot_bytes).div_ceil(CHUNKS_PER_WINDOW) as u32;
         let mut window_bytes: usize = (self.window.iter())
             .map(|slot| slot.0.get_range().len())
             .sum();
@@ -270,7 +276,11 @@ impl Download {
                 self.next_offset = 0;
             }
             window_bytes += chunk.size_bytes as usize;
-            self.window.push_back((chunk, None));
+            let request = ChunkRequest {
+                time: context.now,
+                outstanding_bytes: window_bytes,
+            };
+            self.window.push_back((chunk, None, request));
             chunks.push(chunk);
         }
     }

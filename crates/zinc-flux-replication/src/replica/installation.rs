@@ -29,13 +29,29 @@ pub(super) struct Repair {
 impl Replica {
     /// Makes the replica leave leadership to the others, and reload its state from their leader.
     pub fn start_repair(&mut self, context: &mut Context) {
-        if self.repair.is_none() && self.is_initialized() && !context.config.is_one_node_world {
+        if !self.is_initialized() {
+            return;
+        }
+        (context.damaged_groups.entry(self.consensus.group)).or_insert(context.now);
+        if self.repair.is_none() && !context.config.is_one_node_world {
             let group = self.consensus.group.0;
             tracing::warn!(
                 group,
                 "a blob is damaged; the replica reloads its state from a peer"
             );
             self.repair = Some(Box::default());
+        }
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.repair.is_some()
+    }
+
+    /// Ends the repair, because a snapshot of the replica's own state has no damaged blob.
+    pub fn cancel_repair(&mut self, context: &mut Context) {
+        if self.repair.take().is_some() {
+            self.download = None;
+            context.counters.repaired_replica_count += 1;
         }
     }
 

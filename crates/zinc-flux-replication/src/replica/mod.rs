@@ -8,6 +8,7 @@
 mod consensus;
 mod demotion;
 mod download;
+mod download_window;
 mod election;
 mod handover;
 mod inbound;

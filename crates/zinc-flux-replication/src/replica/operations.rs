@@ -320,6 +320,10 @@ impl Replica {
         self.snapshotter.start_checkpoint(context, &self.consensus);
     }
 
+    pub fn has_pending_checkpoint(&self) -> bool {
+        self.snapshotter.needs_checkpoint
+    }
+
     pub fn provide_snapshot(
         &mut self,
         context: &mut Context,

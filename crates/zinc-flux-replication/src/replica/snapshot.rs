@@ -17,7 +17,7 @@ pub(super) struct Snapshotter {
     pub unneeded_index: u64,
     /// The index of the outstanding `SnapshotRequested` event.
     requested_index: Option<u64>,
-    needs_checkpoint: bool,
+    pub needs_checkpoint: bool,
     is_queued: bool,
 }
 

@@ -111,6 +111,7 @@ impl Replication {
             tombstones: Default::default(),
             timers: Default::default(),
             snapshot_queue: Default::default(),
+            damaged_groups: Default::default(),
             store_tasks: Default::default(),
             events: Default::default(),
             counters: Default::default(),

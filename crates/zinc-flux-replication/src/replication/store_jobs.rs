@@ -71,16 +71,37 @@ impl Replication {
     }
 
     fn finish_snapshot(&mut self, request: &SnapshotRequest, snapshot: Option<Snapshot>) {
-        if let Ok((replica, context)) = self.modify_replica(request.group) {
+        let (group, store) = (request.group, self.get_blob_store());
+        let is_repaired = self.context.damaged_groups.contains_key(&group)
+            && (snapshot.as_ref())
+                .is_some_and(|snapshot| !snapshot.blobs.iter().any(|blob| store.is_damaged(blob)));
+        if let Ok((replica, context)) = self.modify_replica(group) {
+            if is_repaired && replica.has_pending_checkpoint() {
+                context.damaged_groups.remove(&group);
+                replica.cancel_repair(context);
+            }
             replica.provide_snapshot(context, request, snapshot);
         }
     }
 
     /// Records that a blob of this node's replica of `group` is unreadable. The replica leaves leadership
-    /// to the others and reloads its state from their leader. In a one-node world it has no effect.
+    /// to the others and reloads its state from their leader. In a one-node world it only lists the group.
     pub fn report_damage(&mut self, group: GroupId) {
         if let Ok((replica, context)) = self.modify_replica(group) {
             replica.start_repair(context);
+        }
+    }
+
+    /// Iterates over the groups whose repair has not ended, each with the time of its first damage.
+    pub fn iter_damaged_groups(&self) -> impl Iterator<Item = (GroupId, Duration)> {
+        (self.context.damaged_groups.iter()).map(|(&group, &time)| (group, time))
+    }
+
+    /// Writes a checkpoint of `group`, whose state machine has replaced damaged blobs on its own. The
+    /// repair ends if that snapshot has none.
+    pub fn verify_repair(&mut self, group: GroupId) {
+        if let Ok((replica, context)) = self.modify_replica(group) {
+            replica.start_checkpoint(context);
         }
     }
 
@@ -135,6 +156,11 @@ impl Replication {
 
     /// Starts repairs and the store's own work. It sets no timer, because every node runs often enough.
     pub(super) fn maintain_store(&mut self) {
+        let is_one_node_world = self.context.config.is_one_node_world;
+        self.context.damaged_groups.retain(|group, _| {
+            (self.groups.replicas.get(group))
+                .is_some_and(|replica| is_one_node_world || replica.is_repairing())
+        });
         let (now, maintenance) = (self.context.now, &mut self.store_maintenance);
         let store = self.context.disk.wal.get_blob_store();
         if maintenance

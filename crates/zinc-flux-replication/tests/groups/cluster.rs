@@ -25,6 +25,8 @@ pub struct Machine {
     pub blocked_receivers: u32,
     /// The rate at which each other machine's messages arrive, if it is limited.
     pub inbound_bytes_per_ms: Option<usize>,
+    /// The time by which its inbound messages are delayed.
+    pub inbound_delay: Duration,
     /// By sender, when the last queued message will have arrived at that rate.
     inbound_end_times: BTreeMap<NodeId, Duration>,
 }
@@ -364,6 +366,7 @@ impl Cluster {
             end_time = end_time.max(*queue_end_time) + STEP * (payload.len() / bytes_per_ms) as u32;
             *queue_end_time = end_time;
         }
+        end_time += machine.inbound_delay;
         let is_faulty = self.random.f64() < self.message_fault_probability;
         for _ in 0..if is_faulty { self.random.u8(..3) } else { 1 } {
             let delay_ms = if is_faulty {

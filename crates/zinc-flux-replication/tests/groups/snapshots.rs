@@ -181,9 +181,25 @@ fn a_download_that_takes_minutes_never_times_out() {
 }
 
 #[test]
+fn a_download_over_a_long_path_requests_several_windows_per_round_trip() {
+    const ROUND_TRIP: Duration = Duration::from_millis(60);
+    let mut cluster = start_large_group(5);
+    cluster.proposal_probability = 0.0;
+    (cluster.machines.iter_mut()).for_each(|machine| machine.max_job_ms = 0);
+    cluster.get_machine(RECEIVER).inbound_delay = ROUND_TRIP;
+    empty_receiver(&mut cluster);
+    cluster.wait_until(|cluster| count_received_bytes(cluster) > 0);
+    let duration = cluster.wait_until(|cluster| count_received_bytes(cluster) == STATE_BYTES);
+    let window_count = STATE_BYTES as u32 / cluster.config.max_whole_snapshot_bytes as u32;
+    assert!(duration < ROUND_TRIP * window_count / 4, "{duration:?}");
+}
+
+#[test]
 fn a_download_resumes_after_a_restart_of_either_side() {
     for restarts_receiver in [false, true] {
         let mut cluster = start_large_group(3);
+        // The download must outlast the demotion of the emptied voter, without which no leader can restart.
+        cluster.get_machine(RECEIVER).inbound_bytes_per_ms = Some(1000);
         empty_receiver(&mut cluster);
         cluster.wait_until(|cluster| count_received_bytes(cluster) > STATE_BYTES * 3 / 4);
         let leader = cluster.find_leader(cluster.groups[0]).unwrap().0;
