@@ -1,0 +1,1 @@
+"""Checks that the data directories and backups of an earlier release open whole."""
