@@ -4,8 +4,8 @@
 
 ## Problem
 
-When a crowd's physics exceeds one frame, a game can only cap the population. A split by hand had 1,476 of 2,500 carries refused, and `region remove --into` maps cells
-modulo the heir's size. A region of 256 x 256 cells and 10,000 accounts must split with a pause of at most 100 ms.
+When a crowd's physics exceeds one frame, a game can only cap the population. A split by hand had 1,476 of 2,500 carries refused.
+A region of 256 x 256 cells and 10,000 accounts must split with a pause of at most 100 ms.
 
 ## Choice: an addition, an evacuation and a removal
 
@@ -114,12 +114,6 @@ The pause grows with the accounts' state, and 100 ms holds only up to about 4 Mi
 A region at 20 Hz has ticks of 50 ms, so one change makes six parts, after about 3 s. They need over three free cores. `choose_nodes` and the host assigner give each part its share of the source's cost until it is measured.
 In the planet, an account with a `cell` entry is a walker whose collisions cost real time, and the cut divides the rows by walker count. The dashboard draws regions from their origins.
 
-## `region remove --into`
-
-`RemoveRegion` gains a destination: `--to-cell N`, `--cell-map FILE` or `--modulo`. Only `assign_cells` changes. Without one, the region's cells must be empty: otherwise the removal gets 409, or waits for a
-repetition if they fill later. An overflow also waits, instead of filling the first cells with room. Stored changes decode as `Modulo`, and records already hold the heir's cells, so replay is unchanged. This breaks
-scripts that omit the option, so the changelog names `--modulo`.
-
 ## Waking
 
 This part is independent. `WakeRates { occupied, neighboring, empty }` is logged per region, from world files, `region set-rate` or a tick. A region is occupied while it holds an account, unless the host
@@ -160,9 +154,9 @@ pub struct RepartitionPlan { pub sources: Vec<RegionId>, pub parts: Vec<Part>, p
 pub fn derive_borders(plan: &RepartitionPlan, links: &[(RegionId, LinkDefinition, BorderState)]) -> Result<Vec<DerivedBorder>, TopologyError>;
 pub fn route_command(plan: &RepartitionPlan, source: RegionId, command: &Command) -> Option<(RegionId, Command)>;
 enum StepAction { Assemble { attempt, sources, origins, links }, SuspendLinks { peers, plan: Option<_> }, ReplaceLinks { retired_peers, links }, Evacuate }
-enum Payload { Cells(CellChunk), Activate(Activation) }   enum RegionPhase { Assembling }   enum CellDestination { None, Cell(u32), Map(Vec<u32>), Modulo }
+enum Payload { Cells(CellChunk), Activate(Activation) }   enum RegionPhase { Assembling }
 // B: cluster message/{topology,region}.rs. The directory assigns the parts' IDs, and ChangeProgress gains `regions`.
-enum TopologyChange { Repartition { plan, reason, is_automatic }, RemoveRegionTo { region, heir, destination } }   enum RegionPeerRequest { ReadLinks }
+enum TopologyChange { Repartition { plan, reason, is_automatic } }   enum RegionPeerRequest { ReadLinks }
 // C: ledger command.rs, cluster event.rs, zinc-flux
 enum CommandError { Replaced { to_region, command } }   enum HostEventKind { RegionReplaced, RegionDerived, SplitRequested { part_count: u8 } }
 fn NodeHandle::get_cell_map(&self, region: RegionId) -> Result<RepartitionPlan, RequestError>;   fn OpenTick::get_cell_origins(&self) -> &[CellRun];
@@ -173,10 +167,10 @@ fn Kernel::plan_split(&self, state: &Self::State, tick: &Tick, part_count: u8) -
 |---|---|---|
 | A, ledger | The seams; `leader/evacuation.rs`, new `state/{assembly,cell_chunks}.rs` and `state/dispatch/accounts.rs`, `state/{parcel,snapshot}.rs`; cluster `region/state_gate.rs`; then `salvage/` | A property test keeps every cell and pair, with an audit and a new leader after each record |
 | B, directory | `control/directory/{topology/,audit.rs,host_assigner.rs}`, `control/salvage/plan.rs`; then new `directory/load_policy.rs` | Cluster tests crash each leader in each phase, and the pause is measured, by minute 35 |
-| C, requests | New cluster `request/replacement.rs`, `region/writes.rs`, ledger `state/frozen_keys.rs`; HTTP, OpenAPI, the command line, the clients' types, C and C#; `assign_cells` | A retry before, during and after the change takes effect once |
+| C, requests | New cluster `request/replacement.rs`, `region/writes.rs`, ledger `state/frozen_keys.rs`; HTTP, OpenAPI, the command line, the clients' types, C and C# | A retry before, during and after the change takes effect once |
 | D, hosts | Waking; origins in the planet and in export files; `plan_split`, walkers, the dashboard | The first tick takes under 50 ms, and the crowd is back at 60 Hz within 10 s |
 | E, proof | Link steps under a lease (`region/lease/`, ledger `validation/`); sim `tasks/topology.rs`, `tools/promise_check/*/topology.py`, a fuzz target for plans, the manual | Random splits and merges pass under every fault, with a backup requested in each phase |
 
 With four engineers, B takes the simulator and C the promise check. If time runs short, drop in this order: subscriptions that follow (they end with `successors`), link steps under a lease (remote neighbors then miss
 a few ticks), the dashboard's drawing, automatic merges, automatic splits, runs of accounts (the pause then exceeds 100 ms), and forwarding (callers get 404 with `successors`). Never drop the waiting cuts or the simulator.
-If the salvage is unfinished, keep the repartition off every interface, because a salvage in mid-change would separate neighbors. The removal's destination and waking ship in any case.
+If the salvage is unfinished, keep the repartition off every interface, because a salvage in mid-change would separate neighbors.

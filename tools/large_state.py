@@ -394,7 +394,14 @@ class Steps:
     def run_remove(self) -> None:
         """Removes the last large region. No later step may use its accounts."""
         region = SMALL_REGION_COUNT + self._arguments.region_count - 1
-        command = ["region", "remove", str(region), "--into", str(region - 1)]
+        command = [
+            "region",
+            "remove",
+            str(region),
+            "--into",
+            str(region - 1),
+            "--modulo",
+        ]
         self.print_phase(f"removal in {self._cluster.run_cli(*command)}")
 
     def run_move(self) -> None:

@@ -206,6 +206,10 @@ def inherit_cells_twice(history: History) -> None:
     index_export(find_event(history, "export"))[heir]["cells"][gold] *= 2
 
 
+def inherit_into_another_cell(history: History) -> None:
+    find_event(history, "inheritance", status=200)["cell"] += 1
+
+
 def find_archived_entries(history: History) -> list[JsonObject]:
     """Returns the longest history of a shared account."""
     accounts = find_event(history, "setup")["shared_accounts"]
@@ -247,7 +251,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "trade_outcomes": [accept_offer_twice, accept_other_terms, lose_price, lose_traded_entry],
     "trade_atomicity": [show_half_of_trade],
     "closed_borders": [cross_closed_border],
-    "inheritance": [lose_inherited_unit, inherit_cells_twice],
+    "inheritance": [lose_inherited_unit, inherit_cells_twice, inherit_into_another_cell],
     "backup_contents": [restore_stale_backup],
     "exactly_once": [lose_command, execute_command_twice],
     "command_order": [reorder_commands],

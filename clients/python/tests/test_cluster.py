@@ -291,7 +291,11 @@ def test_adds_closes_and_removes_a_region(client: zf.Client) -> None:
     client.remove_border(0, region)
     assert client.get_topology().regions[-1].neighbors == []
 
-    assert client.remove_region(region, heir=1).is_complete
+    with pytest.raises(zf.ApiError, match="no destination"):
+        client.remove_region(region, heir=1)
+    with pytest.raises(zf.ApiError, match="the cell map has 7 entries"):
+        client.remove_region(region, heir=1, destination=range(7))
+    assert client.remove_region(region, heir=1, destination=0).is_complete
     assert client.get_account(1, account.id).balances == {"ore": 2**55 + 7}
     with pytest.raises(zf.ApiError, match="never reused"):
         client.add_regions([zf.NewRegion(region, 1, 1)], reason="dungeon")

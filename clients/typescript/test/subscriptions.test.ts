@@ -115,7 +115,7 @@ test("a subscription ends at a mistake, an abort and a close, and outlives a rem
 
   const earlier = client.subscribeCells(REQUEST);
   await earlier.next();
-  await sandbox.runCommand("region", "remove", "1", "--into", "3");
+  await sandbox.runCommand("region", "remove", "1", "--into", "3", "--modulo");
   for (const updates of [earlier, client.subscribeCells(REQUEST)]) {
     let regions = (await updates.next()).value;
     while (regions?.[1]?.problem?.code !== "region_removed") regions = (await updates.next()).value;

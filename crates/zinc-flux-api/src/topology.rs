@@ -57,6 +57,9 @@ pub enum TopologyChange {
         region: u32,
         /// The region that receives its contents.
         heir: u32,
+        /// The heir's cells that receive the region's. Without it, those must be empty.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        destination: Option<CellDestination>,
     },
     /// Stops sends and carries between two regions. Escrow still drains.
     CloseBorder([u32; 2]),
@@ -64,6 +67,19 @@ pub enum TopologyChange {
     OpenBorder([u32; 2]),
     /// Closes, drains and retires the border between two regions.
     RemoveBorder([u32; 2]),
+}
+
+/// Where the units in the cells of a removed region go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CellDestination {
+    /// To this cell of the heir.
+    Cell(u32),
+    /// Those of cell `i` go to the heir's cell at index `i` of this list, which covers every cell.
+    CellMap(Vec<u32>),
+    /// Those of cell `i` go to cell `i` modulo the heir's cell count. What would overflow there fills
+    /// the first cells that have room.
+    Modulo,
 }
 
 /// A region that is added to a running world.

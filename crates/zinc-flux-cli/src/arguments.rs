@@ -1,6 +1,7 @@
 //! The command line. Doc comments in this file are the text of `--help`.
 
 mod archive;
+mod region;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use zinc_flux_api::Scope;
 pub const DEFAULT_PEER_PORT: u16 = 7400;
 pub const DEFAULT_HTTP_PORT: u16 = 7401;
 pub use self::archive::*;
+pub use self::region::*;
 
 const DEFAULT_DATA_DIRECTORY: &str = "zinc-flux-data";
 const DEFAULT_CLUSTER_FILE: &str = "zinc-flux-data/cluster.json";
@@ -547,6 +549,8 @@ pub enum RegionCommand {
         /// The region that receives its cells, accounts and state
         #[arg(long, value_name = "HEIR")]
         into: u32,
+        #[command(flatten)]
+        destination: DestinationArguments,
     },
     /// Move a region and pin it to the given nodes
     Move {

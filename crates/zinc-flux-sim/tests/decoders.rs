@@ -91,6 +91,11 @@ fn subscribers_decode_the_exact_values() {
 }
 
 #[test]
+fn cell_map_parser_survives_random_edits() {
+    check_target(fuzz::fuzz_cell_map);
+}
+
+#[test]
 fn reconciled_logs_give_valid_states() {
     check_target(fuzz::fuzz_salvage);
 }

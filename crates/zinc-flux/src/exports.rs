@@ -10,6 +10,7 @@ pub use zinc_flux_cluster::{
     CommitId, CommitOutcome, HostEvent, HostEventKind, NodeRole, Now, RegionRequest,
     RegionResponse, Request, RequestError, RequestResult, Response, TickError, Tuning,
 };
+pub use zinc_flux_ledger::world::CellDestination;
 // IDs and definitions.
 pub use zinc_flux_ledger::{
     AccountId, CheckpointMode, CommandKey, InvalidTickRate, LinkDefinition, LinkId, OfferId,

@@ -1,4 +1,4 @@
-"""Checks closed borders, and that an heir receives a removed region's contents once."""
+"""Checks closed borders, and that an heir's named cells receive a removed region's units once."""
 
 from collections import Counter
 
@@ -12,15 +12,18 @@ def check_topology(history: History, commands: list[Command], gold: str, report:
     for event in history.select_events("crossing"):
         expected_code = None if event["is_open"] else "border_closed"
         report.check_condition("closed_borders", event["body"].get("code") == expected_code, event)
+    for event in history.select_events("removal_without_destination"):
+        is_refused = event["status"] == 409 and "no destination" in event["body"].get("detail", "")
+        report.check_condition("inheritance", is_refused, event)
     credit_counts = Counter(
         command.operations[0]["to"].get("account")
         for command in commands
         if command.operations[0]["type"] == "source" and "outputs" in (command.result or {})
     )
-    removals, expected_totals = history.select_answers("inheritance"), Counter[int]()
+    removals, expected_totals = history.select_answers("inheritance"), Counter[str]()
     report.statistics["removed regions"] = len(removals)
     for event in removals:
-        expected_totals[event["heir"]] += event["cell_amount"]
+        expected_totals[f"region {event['heir']}, cell {event['cell']}"] += event["cell_amount"]
         balance = event["initial_balance"] + credit_counts[event["account"]]
         expected = {"region": event["heir"], "balances": {gold: str(balance)}}
         is_valid = all(event["body"].get(name) == value for name, value in expected.items())
@@ -28,7 +31,12 @@ def check_topology(history: History, commands: list[Command], gold: str, report:
     if removals and history.select_events("finished"):
         lines = index_export(history.select_events("export")[-1])
         totals = Counter(
-            {key: sum(map(int, line["cells"].get(gold, []))) for key, line in lines.items()}
+            {
+                f"region {region}, cell {cell}": int(value)
+                for region, line in lines.items()
+                for cell, value in enumerate(line["cells"].get(gold, []))
+                if int(value)
+            }
         )
         is_valid = totals == expected_totals and all(
             event["region"] not in lines for event in removals

@@ -84,6 +84,11 @@ class Session:
         """Whether `binary` is later than 0.1.0, which lacks trades and topology changes."""
         return read_version(self.binary) != "0.1.0"
 
+    @property
+    def has_format_4(self) -> bool:
+        """Whether `binary` is 0.4.0 or later."""
+        return tuple(map(int, read_version(self.binary).split(".")[:2])) >= (0, 4)
+
     @contextmanager
     def replace_binary(self, binary: str) -> Iterator[None]:
         """Runs the body between the last `run_cli` of the earlier binary and the first of `binary`.
@@ -182,8 +187,7 @@ class Session:
 
     def choose_encoding(self) -> StreamEncoding:
         """Returns a random one of the encodings that `binary` has."""
-        version = tuple(map(int, read_version(self.binary).split(".")[:2]))
-        return random.choice((JSON_LINES, BINARY)) if version >= (0, 4) else JSON_LINES
+        return random.choice((JSON_LINES, BINARY)) if self.has_format_4 else JSON_LINES
 
     def stream_payload(
         self, encoding: StreamEncoding, payload: bytes, indexes: set[int], timeout_s: float

@@ -74,14 +74,26 @@ class TopologyClient(AccountClient):
                 409,
             )
 
+        removal: JsonObject = {"region": region, "heir": heir}
+        # Earlier releases take no destination, and keep the cell's index.
+        cell = 1
+        if session.has_format_4:
+            path = f"/v1/topology/changes?key={generate_key()}"
+            status, body = retry_request(
+                partial(session.send_request, path, {"remove_region": removal})
+            )
+            session.history.append_event("removal_without_destination", status=status, body=body)
+            cell = self._rng.randrange(2, 10)
+            removal["destination"] = self._rng.choice([{"cell": cell}, {"cell_map": [0, cell]}])
+
         is_credit_rejected()
         run_concurrently(
             partial(wait_until, is_credit_rejected, f"region {region} to reject commands", 0),
-            partial(self._change_topology, {"remove_region": {"region": region, "heir": heir}}),
+            partial(self._change_topology, {"remove_region": removal}),
         )
         for command in commands[-5:]:
             retry_request(partial(session.send_command, command))
-        amounts = {"initial_balance": INITIAL_BALANCE, "cell_amount": CELL_AMOUNT}
+        amounts = {"initial_balance": INITIAL_BALANCE, "cell_amount": CELL_AMOUNT, "cell": cell}
         self._look_up_account("inheritance", account, region=region, heir=heir, **amounts)
 
     def _get_json(self, path: str) -> JsonObject:

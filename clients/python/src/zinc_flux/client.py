@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import operator
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import asdict
 from pathlib import Path
-from typing import Self, TypeVar, cast
+from typing import Literal, Self, TypeVar, cast
 from uuid import UUID
 
 from pydantic import BaseModel
@@ -362,9 +363,27 @@ class Client:
         }
         return self._change_topology({"add": addition}, key)
 
-    def remove_region(self, region: int, *, heir: int, key: UUID | None = None) -> ChangeProgress:
-        """Drains the borders of `region`, and gives its contents to `heir`."""
-        return self._change_topology({"remove_region": {"region": region, "heir": heir}}, key)
+    def remove_region(
+        self,
+        region: int,
+        *,
+        heir: int,
+        destination: int | Sequence[int] | Literal["modulo"] | None = None,
+        key: UUID | None = None,
+    ) -> ChangeProgress:
+        """Drains the borders of `region`, and gives its contents to `heir`.
+
+        `destination` is the heir's cell that receives all cells, a list with the heir's cell for
+        each cell, or `"modulo"`. Without it, the region's cells must be empty.
+        """
+        removal: dict[str, object] = {"region": region, "heir": heir}
+        if isinstance(destination, str):
+            removal["destination"] = destination
+        elif isinstance(destination, Iterable):
+            removal["destination"] = {"cell_map": [operator.index(cell) for cell in destination]}
+        elif destination is not None:
+            removal["destination"] = {"cell": operator.index(destination)}
+        return self._change_topology({"remove_region": removal}, key)
 
     def close_border(self, region: int, peer: int, *, key: UUID | None = None) -> ChangeProgress:
         """Stops sends and carries in both directions. Escrow still drains."""

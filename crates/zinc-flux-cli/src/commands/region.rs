@@ -27,9 +27,11 @@ pub async fn run_region_command(
         RegionCommand::Add { import, reason } => {
             add_regions(&client, &import, reason, connection.timeout).await
         }
-        RegionCommand::Remove { region, into } => {
-            remove_region(&client, region, into, connection.timeout).await
-        }
+        RegionCommand::Remove {
+            region,
+            into,
+            destination,
+        } => remove_region(&client, region, into, destination, connection.timeout).await,
         RegionCommand::Unpin { region } => {
             client.move_region(region, &[]).await?;
             print_line(format!("Region {region} is placed automatically."))

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use zinc_flux_api::TopologyChange;
+use zinc_flux_api::{CellDestination, TopologyChange, parse_cell_map};
 use zinc_flux_client::Client;
 
-use crate::arguments::{BorderCommand, Connected};
+use crate::arguments::{BorderCommand, Connected, DestinationArguments};
 use crate::failure::Failure;
 use crate::import::read_addition;
 use crate::output::{format_list, print_line, start_progress_bar};
@@ -45,17 +45,33 @@ pub async fn remove_region(
     client: &Client,
     region: u32,
     heir: u32,
+    arguments: DestinationArguments,
     timeout: Duration,
 ) -> Result<()> {
+    let destination = match (arguments.to_cell, arguments.cell_map) {
+        (Some(cell), _) => Some(CellDestination::Cell(cell)),
+        (_, Some(path)) => Some(CellDestination::CellMap(read_cell_map(&path)?)),
+        _ => arguments.modulo.then_some(CellDestination::Modulo),
+    };
     apply_change(
         client,
-        &TopologyChange::RemoveRegion { region, heir },
+        &TopologyChange::RemoveRegion {
+            region,
+            heir,
+            destination,
+        },
         timeout,
     )
     .await?;
     print_line(format!(
         "Region {region} is removed; region {heir} has its contents."
     ))
+}
+
+fn read_cell_map(path: &Path) -> Result<Vec<u32>> {
+    let bytes =
+        std::fs::read(path).with_context(|| format!("cannot read cell map {}", path.display()))?;
+    parse_cell_map(&bytes).with_context(|| format!("invalid cell map {}", path.display()))
 }
 
 pub async fn run_border_command(

@@ -221,7 +221,7 @@ fn admin_scope_suffices_for_administrative_commands() {
         "audit --export cut.jsonl",
         "quantity add gems",
         "border close 4 3",
-        "region remove 2 --into 1",
+        "region remove 2 --into 1 --modulo",
         "region set-rate 1 2",
         "region recover all --dry-run",
         "account rebuild-registry",

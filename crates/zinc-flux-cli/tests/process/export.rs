@@ -132,7 +132,7 @@ fn imported_world_keeps_state_trades_and_topology() {
     let cluster = Cluster::start_in(workspace, "world.toml --nodes 1");
     for command in [
         "region add --import cave.jsonl --reason cave",
-        "region remove 2 --into 1",
+        "region remove 2 --into 1 --modulo",
         "border close 3 4",
         "region set-rate 5 0.25",
         "quantity add sand",

@@ -374,7 +374,7 @@ fn duplicate_accounts_merge_after_a_removal_and_across_a_closed_border() {
         (workspace.run_command("status")).contains("`zinc-flux account merge 2`")
     });
     // Afterwards the ID of region 8 exceeds every index of a region.
-    workspace.run_command("region remove 2 --into 5");
+    workspace.run_command("region remove 2 --into 5 --modulo");
     workspace.run_command("border close 0 1");
     wait_until("status shows the closed border", || {
         workspace.run_json_command("status")["regions"][0]["closed_neighbors"] == json!([1])

@@ -40,7 +40,7 @@ fn sources_name_a_removed_region_whose_commands_they_omit() {
     let cluster = Cluster::start("world.toml --nodes 1");
     let (workspace, api) = (&cluster.workspace, cluster.connect_api());
     api.apply_command(2, json!([build_source(1, "gold", 5, "quest")]));
-    workspace.run_command("region remove 2 --into 1");
+    workspace.run_command("region remove 2 --into 1 --modulo");
     let report = workspace.run_command("sources --by account");
     assert!(
         report.contains("omit the commands of removed regions 2,"),
@@ -48,6 +48,37 @@ fn sources_name_a_removed_region_whose_commands_they_omit() {
     );
     let report = workspace.run_json_command("sources --by region --quantity gold");
     assert_eq!(report["rows"][0]["region"], 1);
+}
+
+#[test]
+fn removal_moves_cells_only_to_their_destination() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    let (workspace, api) = (&cluster.workspace, cluster.connect_api());
+    let write_file = |name, text: &str| fs::write(workspace.get_path(name), text).unwrap();
+    let heir = r#"{"region": {"id": 702, "cell_count": 3, "tick_hz": 1}}"#;
+    write_file("dungeon.jsonl", &format!("{DUNGEON}{heir}"));
+    workspace.run_command("region add --import dungeon.jsonl --reason dungeon");
+    write_file("short.csv", "cell,heir_cell\n0,2\n");
+    write_file("gap.csv", "cell,heir_cell\n0,2\n2,2\n");
+    for (options, expected_text) in [
+        ("", "--to-cell, --cell-map or --modulo"),
+        ("--to-cell 3", "the heir has cell_count 3"),
+        ("--to-cell 0 --modulo", "cannot be used with"),
+        ("--cell-map short.csv", "has cell_count 4"),
+        ("--cell-map gap.csv", "cell 1 has no row"),
+    ] {
+        let arguments = format!("region remove 700 --into 702 {options}");
+        workspace.assert_failure(&arguments, 2, expected_text);
+    }
+    write_file(
+        "map.csv",
+        "\u{feff}cell;heir_cell\r\n3;0\r\n0;2\r\n1;2\r\n2;1\r\n",
+    );
+    workspace.run_command("region remove 700 --into 702 --cell-map map.csv");
+    // The cells of region 701 are empty.
+    workspace.run_command("region remove 701 --into 702");
+    let cells = api.get_resource("/v1/regions/702/cells?quantities=gold").1;
+    assert_eq!(cells["cells"]["gold"], json!(["4", "3", "3"]), "{cells}");
 }
 
 #[test]
@@ -86,8 +117,8 @@ fn regions_and_borders_change_under_load_and_survive_a_restore() {
 
     let (key, reward) = (Uuid::now_v7(), json!([build_source(42, "ore", 5, "quest")]));
     assert_eq!(api.post_command(700, key, &reward).0, 200);
-    workspace.run_command("region remove 700 --into 4");
-    workspace.run_command("region remove 0 --into 701");
+    workspace.run_command("region remove 700 --into 4 --modulo");
+    workspace.run_command("region remove 0 --into 701 --modulo");
     assert_eq!(api.post_command(700, key, &reward).0, 200);
     let (status, problem) = api.post_command(700, Uuid::now_v7(), &reward);
     assert_eq!(
@@ -110,7 +141,9 @@ fn regions_and_borders_change_under_load_and_survive_a_restore() {
     restored
         .workspace
         .assert_failure(add_command, 2, "never reused");
-    restored.workspace.run_command("region remove 701 --into 8");
+    restored
+        .workspace
+        .run_command("region remove 701 --into 8 --modulo");
     let api = restored.connect_api();
     assert_eq!(
         wait_for_value("the account is read", || api.get_balance(
@@ -164,7 +197,10 @@ fn sources_count_each_region_once_during_removals() {
     std::thread::scope(|scope| {
         let remover = scope.spawn(|| {
             for region in 0..8 {
-                workspace.run_command(&format!("region remove {region} --into {}", region + 1));
+                workspace.run_command(&format!(
+                    "region remove {region} --into {} --modulo",
+                    region + 1
+                ));
             }
         });
         let check_reports = || {

@@ -14,6 +14,7 @@ mod region_status;
 mod registry;
 mod status;
 mod topology;
+mod topology_codec;
 mod upgrade;
 mod view;
 mod view_moves;

@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_RECENT_REMOVAL_COUNT;
-use zinc_flux_ledger::world::RegionSet;
+use zinc_flux_ledger::world::{CellDestination, RegionSet};
 use zinc_flux_ledger::{AccountId, RegionContents, RegionId, TickRate};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
@@ -14,7 +14,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 pub const MAX_TOPOLOGY_CHANGE_BYTES: usize = 32 << 20;
 
 /// One change to the topology. Once accepted, it completes without its caller.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum TopologyChange {
@@ -24,8 +24,12 @@ pub enum TopologyChange {
         borders: Vec<NewBorder>,
         reason: String,
     },
-    /// Removes the borders of `region`, and gives its contents to `heir`.
-    RemoveRegion { region: RegionId, heir: RegionId },
+    /// Removes the borders of `region`, and gives its contents to `heir`, whose cells `destination` names.
+    RemoveRegion {
+        region: RegionId,
+        heir: RegionId,
+        destination: CellDestination,
+    },
     /// Stops sends and carries between two regions. Escrow still drains.
     CloseBorder([RegionId; 2]),
     /// Reverts `CloseBorder`.
@@ -69,7 +73,7 @@ impl fmt::Display for TopologyChange {
                     borders.len()
                 );
             }
-            Self::RemoveRegion { region, heir } => {
+            Self::RemoveRegion { region, heir, .. } => {
                 return write!(formatter, "remove region {region} into region {heir}");
             }
             Self::CloseBorder(regions) => ("close", regions),

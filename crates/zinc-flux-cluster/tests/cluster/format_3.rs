@@ -116,7 +116,7 @@ fn a_removal_completes_from_each_step() {
     check_change(
         "removal",
         2,
-        TopologyChange::RemoveRegion { region, heir },
+        crate::topology::build_removal(region, heir),
         &expected,
     );
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::control::{ControlRequest, TopologyChange};
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{
     CoreConfig, NodeId, Read, ReadResult, RegionRequest, RegionResponse, Request,
 };
@@ -233,10 +233,7 @@ fn carry_into_a_full_region_is_refused_before_it_leaves_or_arrives() {
 #[test]
 fn removal_sends_accounts_on_disk_to_the_heir_across_a_failover() {
     let mut cluster = start_cluster(|_| {});
-    cluster.begin_change(TopologyChange::RemoveRegion {
-        region: REGION_0,
-        heir: DISTANT_REGION,
-    });
+    cluster.begin_change(crate::topology::build_removal(REGION_0, DISTANT_REGION));
     let account_count = cluster.wait_for(|cluster| {
         let state = cluster.get_core(0).get_region_state(DISTANT_REGION)?;
         Some(state.get_accounts().len()).filter(|&count| count > 0)

@@ -12,7 +12,7 @@ use zinc_flux_cluster::control::salvage::{
     RiskCause, Salvage, SalvageError, SalvageNetwork, SalvageRequest, SalvageResponse,
     SalvagedWorld,
 };
-use zinc_flux_cluster::control::{ControlRequest, MemberState, TokenRecord, TopologyChange};
+use zinc_flux_cluster::control::{ControlRequest, MemberState, TokenRecord};
 use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request, Response};
 use zinc_flux_ledger::salvage::AdjustmentCause;
 use zinc_flux_ledger::{Account, AccountId, CommandKey, RegionId};
@@ -380,10 +380,7 @@ fn output_is_withheld_unless_every_read_node_confirms_the_final_freeze() {
 fn preview_reads_the_nodes_of_a_region_that_was_removed_after_their_survey() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);
     let mut salvage = begin_interfered_salvage(&mut cluster, SalvageStep::FirstRead, |cluster| {
-        cluster.begin_change(TopologyChange::RemoveRegion {
-            region: REGION_1,
-            heir: REGION_0,
-        });
+        cluster.begin_change(crate::topology::build_removal(REGION_1, REGION_0));
         cluster.wait_until(30, |cluster| {
             (0..3).all(|node| cluster.get_core(node).get_region_state(REGION_1).is_none())
         });
@@ -504,10 +501,7 @@ fn change_that_is_interrupted_at_any_moment_loses_nothing() {
         .or_default()
         .balances = [(ORE, 9)].into();
     let addition = build_addition(vec![dungeon], &[[REGION_0, DUNGEON]]);
-    let removal = TopologyChange::RemoveRegion {
-        region: REGION_1,
-        heir: REGION_0,
-    };
+    let removal = crate::topology::build_removal(REGION_1, REGION_0);
     for (change, changed_count) in [(addition, 4), (removal, 2)] {
         let mut outcomes = BTreeMap::new();
         let request = ControlRequest::ChangeTopology {

@@ -1,5 +1,6 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
+mod destinations;
 mod drains;
 mod feeds;
 mod heirs;
@@ -22,7 +23,7 @@ use zinc_flux_cluster::{
     Response,
 };
 use zinc_flux_ledger::audit::{AuditVerdict, audit_cut};
-use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_ledger::world::{CellDestination, WorldTopology};
 use zinc_flux_ledger::{
     Account, AccountId, BorderState, CommandError, CommandOutcome, Operation, QuantityDefinition,
     Refusal, RegionContents, RegionId, RegionPhase, RegionState, TickRate,
@@ -67,7 +68,11 @@ fn add_dungeon(id: RegionId) -> TopologyChange {
 }
 
 pub fn build_removal(region: RegionId, heir: RegionId) -> TopologyChange {
-    TopologyChange::RemoveRegion { region, heir }
+    TopologyChange::RemoveRegion {
+        region,
+        heir,
+        destination: CellDestination::Modulo,
+    }
 }
 
 fn build_source(quantity: zinc_flux_ledger::QuantityId, amount: u64) -> Operation {

@@ -4,8 +4,6 @@
 //! latest cut that began before it was sent. A cut that includes a step thus includes every step that it
 //! depends on, in any region.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::{LeaderLink, RegionLeader};
@@ -13,7 +11,7 @@ use crate::halo::HaloEncoder;
 use crate::record::Event;
 use crate::sign::Sign;
 use crate::state::{TopologyEvent, raise_versions};
-use crate::world::RegionSet;
+use crate::world::{CellDestination, DestinationError, RegionSet};
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
     FrozenHistory, HistoryAction, HistoryReceipts, LinkDefinition, LinkInbox, MergePayload,
@@ -66,6 +64,7 @@ pub enum StepAction {
         FrozenFeeds,
         HistoryReceipts,
         FrozenHistory,
+        CellDestination,
     ),
     /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
@@ -91,6 +90,16 @@ pub enum StepError {
     HistoryPending { byte_count: u64, max_bytes: u64 },
     #[error("the heir's cells cannot hold the units of quantity {0}")]
     CellsFull(QuantityId),
+    #[error(
+        "cell {cell} of the heir cannot hold the units of quantity {quantity}; repeat the removal with another destination"
+    )]
+    CellFull { cell: u32, quantity: QuantityId },
+    #[error(
+        "cells of the removed region hold units of quantity {0}, and have no destination; repeat the removal with --to-cell, --cell-map or --modulo, or with `destination` in the API"
+    )]
+    DestinationRequired(QuantityId),
+    #[error("{0}; repeat the removal with another destination")]
+    InvalidDestination(#[from] DestinationError),
     #[error(
         "the heir is at topology version {version}, and has not inherited region {region}; repeat the removal"
     )]
@@ -203,8 +212,15 @@ impl RegionLeader {
                 TopologyEvent::Seal(heir)
             }
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
-            StepAction::Inherit(mut payload, mut regions, feeds, receipts, history) => {
-                self.credit_merge_payload_cells(&mut payload)?;
+            StepAction::Inherit(
+                mut payload,
+                mut regions,
+                feeds,
+                receipts,
+                history,
+                destination,
+            ) => {
+                self.credit_merge_payload_cells(&mut payload, &destination)?;
                 self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
                 regions.insert(payload.get_region());
@@ -310,12 +326,18 @@ impl RegionLeader {
         Ok(accounts)
     }
 
-    /// Assigns the cells of `merge payload` to this region's, and credits them if the whole merge payload fits.
-    fn credit_merge_payload_cells(&mut self, payload: &mut MergePayload) -> Result<(), StepError> {
+    /// Assigns the cells of `payload` to their `destination`, and credits them if the whole payload fits.
+    fn credit_merge_payload_cells(
+        &mut self,
+        payload: &mut MergePayload,
+        destination: &CellDestination,
+    ) -> Result<(), StepError> {
         for (quantity, cells) in (0..).map(QuantityId).zip(&mut payload.cells) {
-            *cells = self
-                .assign_cells(quantity, cells)
-                .ok_or(StepError::CellsFull(quantity))?;
+            let field =
+                (self.fields.get_field(quantity.0.into())).ok_or(StepError::CellsFull(quantity))?;
+            let get_value = |cell| field.get_value(cell);
+            *cells =
+                destination.assign_cells(quantity, cells, self.logged.cell_count, get_value)?;
         }
         self.logged.check_merge_payload(payload)?;
         for (quantity, cells) in payload.cells.iter().enumerate() {
@@ -324,30 +346,6 @@ impl RegionLeader {
             }
         }
         Ok(())
-    }
-
-    /// Each of `cells` goes to the cell with its index, modulo the cell count. What would overflow
-    /// there fills the first cells that have room.
-    fn assign_cells(&self, quantity: QuantityId, cells: &[(u32, u64)]) -> Option<Vec<(u32, u64)>> {
-        let (field, cell_count) = (
-            self.fields.get_field(quantity.0.into())?,
-            self.logged.cell_count,
-        );
-        let (mut credits, mut excess_units) = (BTreeMap::<u32, u64>::new(), 0);
-        let mut credit_cell = |cell: u32, units: u128| {
-            let credit = credits.entry(cell).or_default();
-            let accepted_units = units.min((u64::MAX - field.get_value(cell) - *credit).into());
-            *credit += accepted_units as u64;
-            units - accepted_units
-        };
-        for &(cell, amount) in cells {
-            excess_units += credit_cell(cell.checked_rem(cell_count)?, amount.into());
-        }
-        let mut spare_cells = 0..cell_count;
-        while excess_units > 0 {
-            excess_units = credit_cell(spare_cells.next()?, excess_units);
-        }
-        Some(credits.into_iter().collect())
     }
 
     /// Credits what has arrived on closed links, without waiting for a tick.

@@ -7,6 +7,7 @@ use super::RegionState;
 use super::accounts::RegionSizes;
 use crate::audit::add_totals;
 use crate::limits::MAX_INHERITED_HISTORY_BYTES;
+use crate::world::CellDestination;
 use crate::{HistoryBacklog, QuantityId, Refusal, StepError};
 
 /// The sizes of a region's contents.
@@ -20,6 +21,13 @@ pub struct Occupancy {
 }
 
 impl Occupancy {
+    /// Returns the error that `Inherit` would get in any heir, if this region were removed with `destination`.
+    pub fn check_destination(&self, destination: &CellDestination) -> Result<(), StepError> {
+        destination.check_removed_cells(self.cell_count)?;
+        let mut totals = (0..).map(QuantityId).zip(&self.cell_totals);
+        totals.try_for_each(|(quantity, &total)| destination.check_total(quantity, total))
+    }
+
     /// Returns the error that `Inherit` would get now, if this region inherited `removed_region`.
     pub fn check_inheritance(mut self, removed_region: &Self) -> Result<(), StepError> {
         add_totals(&mut self.cell_totals, &removed_region.cell_totals);

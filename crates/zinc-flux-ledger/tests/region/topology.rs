@@ -44,6 +44,7 @@ pub fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep 
             Default::default(),
             receipts,
             removed_region.state.freeze_history().unwrap(),
+            world::CellDestination::Modulo,
         ),
     )
 }

@@ -4,6 +4,7 @@
 //! sample, so that a fuzzer reaches the inner fields without a stored corpus.
 
 mod archive;
+mod cell_map;
 mod history;
 mod packets;
 mod salvage;
@@ -20,6 +21,7 @@ use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLea
 use zinc_flux_storage::{decode_batch_payload, decode_pack};
 
 pub use archive::fuzz_archive;
+pub use cell_map::fuzz_cell_map;
 pub use history::fuzz_history;
 pub use packets::{fuzz_message, fuzz_packet};
 pub use salvage::fuzz_salvage;

@@ -1,21 +1,22 @@
 //! Changes the topology beside the workload, while players use the added regions.
 //!
 //! Invariant checked: the added regions hold exactly what was imported and what acknowledged commands
-//! created, no imported account is ever missing, and every cut can be restored. They share no border
-//! with the workload's regions, whose history the checker follows.
+//! created, a removed region's cells reach only their destination, no imported account is ever missing,
+//! and every cut can be restored. They share no border with the workload's regions, whose history the checker follows.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
+use zinc_flux_cluster::RequestError;
 use zinc_flux_cluster::control::{
-    ControlRequest, ControlResponse, NewBorder, NewRegion, TopologyChange,
+    ControlError, ControlRequest, ControlResponse, NewBorder, NewRegion, TopologyChange,
 };
 use zinc_flux_ledger::audit::audit_cut;
-use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_ledger::world::{CellDestination, WorldTopology};
 use zinc_flux_ledger::{
     Account, AccountId, AssetSelection, CommandError, CommandOutcome, Location, Operation,
     QuantityId, RegionContents, RegionId, RegionPhase, RegionState, TickRate,
@@ -31,6 +32,8 @@ use crate::simulation::Simulation;
 const QUANTITY: QuantityId = QuantityId(0);
 const FIRST_ACCOUNT: u64 = 7 << 61;
 const INITIAL_BALANCE: u64 = 1000;
+/// Only the first cells of a region are on borders, so only their values change.
+const BORDER_CELL_COUNT: u32 = 4;
 const PLAYER_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(150);
 
@@ -43,6 +46,8 @@ struct Model {
     added_region_count: u32,
     /// Those whose import is complete.
     accounts: Vec<AccountId>,
+    /// The value of each cell that no unit from a border can have reached.
+    cells: BTreeMap<RegionId, Vec<Option<u64>>>,
     cell_total: u128,
     account_total: u128,
 }
@@ -74,6 +79,17 @@ async fn run_operator(simulation: &Simulation, model: &RefCell<Model>) {
     let rng = &mut simulation.fork_rng();
     while is_loaded(simulation) {
         let change = model.borrow_mut().draw_change(rng);
+        if let TopologyChange::RemoveRegion {
+            region,
+            heir,
+            destination: CellDestination::Cell(_),
+        } = change
+            && model.borrow().cells[&region]
+                .iter()
+                .any(|&value| value > Some(0))
+        {
+            check_refusal(simulation, rng.u128(..), [region, heir]).await;
+        }
         apply_change(simulation, rng.u128(..), &change).await;
         match change {
             TopologyChange::Add { regions, .. } => {
@@ -86,6 +102,25 @@ async fn run_operator(simulation: &Simulation, model: &RefCell<Model>) {
             _ => {}
         }
         simulation.sleep_briefly(rng).await;
+    }
+}
+
+/// Removes `region`, whose cells hold units, without a destination.
+async fn check_refusal(simulation: &Simulation, key: u128, [region, heir]: [RegionId; 2]) {
+    let change = Arc::new(TopologyChange::RemoveRegion {
+        region,
+        heir,
+        destination: CellDestination::None,
+    });
+    match simulation
+        .submit_control_request(ControlRequest::ChangeTopology { key, change })
+        .await
+    {
+        Err(RequestError::Control(ControlError::Conflict(_))) => {}
+        Err(error) if error.is_transient() => {}
+        result => simulation.record_error(format!(
+            "removal of region {region} without a destination: {result:?}"
+        )),
     }
 }
 
@@ -147,9 +182,36 @@ impl Model {
                     TopologyChange::RemoveRegion {
                         region,
                         heir: self.regions[0],
+                        destination: self.draw_destination(rng, [region, self.regions[0]]),
                     }
                 }
             },
+        }
+    }
+
+    fn draw_destination(
+        &mut self,
+        rng: &mut Rng,
+        [region, heir]: [RegionId; 2],
+    ) -> CellDestination {
+        let cells = self.cells[&region].clone();
+        let heir_cells = self.cells.get_mut(&heir).expect("the heir exists");
+        let (kind, cell_count) = (rng.u8(..3), heir_cells.len() as u32);
+        let single_cell = rng.u32(..cell_count);
+        let targets = Vec::from_iter((0..).zip(&cells).map(|(cell, value)| match (kind, value) {
+            (0, _) => single_cell,
+            (1, _) => cell % cell_count,
+            (_, Some(_)) => rng.u32(..cell_count),
+            (_, None) => rng.u32(..BORDER_CELL_COUNT),
+        }));
+        for (&target, value) in targets.iter().zip(cells) {
+            let heir_value = &mut heir_cells[target as usize];
+            *heir_value = heir_value.zip(value).map(|(first, second)| first + second);
+        }
+        match kind {
+            0 => CellDestination::Cell(single_cell),
+            1 => CellDestination::Modulo,
+            _ => CellDestination::Map(targets.into()),
         }
     }
 
@@ -161,6 +223,10 @@ impl Model {
             ..Account::default()
         };
         self.regions.push(id);
+        let values = (0..)
+            .zip(&cells)
+            .map(|(cell, &value)| (cell >= BORDER_CELL_COUNT).then_some(value));
+        self.cells.insert(id, values.collect());
         self.added_region_count += 1;
         self.cell_total += u128::from(cells.iter().sum::<u64>());
         self.account_total += u128::from(INITIAL_BALANCE);
@@ -181,7 +247,7 @@ impl Model {
         let mut regions = [*rng.choice(&self.regions)?, *self.regions.last()?];
         regions.sort_unstable();
         let cell_pairs = (0..rng.u8(1..3))
-            .map(|_| [rng.u32(..4), rng.u32(..4)])
+            .map(|_| [(); 2].map(|()| rng.u32(..BORDER_CELL_COUNT)))
             .collect();
         (regions[0] != regions[1] && self.borders.insert(regions)).then_some(NewBorder {
             regions,
@@ -289,6 +355,18 @@ fn check_contents(simulation: &Simulation, model: &Model, states: &[RegionState]
         .any(|balance| balance.escrow_total > 0)
     {
         return false;
+    }
+    for state in states {
+        let values = Vec::from_iter(state.get_cells(QUANTITY).into_iter().flatten());
+        let expected = &model.cells[&state.get_id()];
+        if (values.iter().zip(expected))
+            .any(|(&value, expected)| expected.is_some_and(|expected| expected != value))
+        {
+            simulation.record_error(format!(
+                "region {} has cells {values:?}; expected {expected:?}",
+                state.get_id()
+            ));
+        }
     }
     let cells = states
         .iter()

@@ -170,7 +170,7 @@ testInEachBrowser("follows changes of the topology", async (browserName, cluster
       await dashboard.waitForCells();
       await cluster.runCommand("quantity add gold --unit kg");
       await cluster.runCommand("region add --import cave.jsonl --reason expansion");
-      await cluster.runCommand("region remove 0 --into 1");
+      await cluster.runCommand("region remove 0 --into 1 --modulo");
       await cluster.runCommand("border close 1 900");
       await page.locator("#region-id").fill("1");
       await dashboard.clickButton("#region-details button", "closed");

@@ -192,9 +192,9 @@ fn change_topology(cluster: &Cluster, responses: &mut Responses) {
         "border open 4 700",
         "border close 4 5",
         "border remove 4 3",
-        "region remove 700 --into 4",
+        "region remove 700 --into 4 --modulo",
         "quantity add dust",
-        "region remove 2 --into 701",
+        "region remove 2 --into 701 --modulo",
         "region set-rate 701 2",
         "account rebuild-registry",
     ] {
@@ -300,7 +300,7 @@ fn check_world(cluster: &mut Cluster, responses: &Responses) {
     }
     cluster
         .workspace
-        .run_command("region remove 701 --into 4 --timeout 120s");
+        .run_command("region remove 701 --into 4 --modulo --timeout 120s");
     assert_eq!(api.get_balance(4, 9, "gold"), Some(6));
     cluster.exports.push(EXPORT_FILE_NAME.to_owned());
     cluster.check_export();

@@ -135,6 +135,7 @@ mod tests {
             Arc::new(TopologyChange::RemoveRegion {
                 region: RegionId(2),
                 heir: RegionId(heir),
+                destination: zinc_flux_ledger::world::CellDestination::Modulo,
             })
         };
         let removal = TopologyCommand::Accept {

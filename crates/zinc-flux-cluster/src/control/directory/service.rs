@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
-use zinc_flux_ledger::world::{TopologyError, WorldTopology};
+use zinc_flux_ledger::world::{CellDestination, TopologyError, WorldTopology};
 use zinc_flux_ledger::{
     CommandKey, HistoryContext, QuantityDefinition, QuantityId, RegionId, Removal,
 };
@@ -175,18 +175,26 @@ impl DirectoryLeader {
                 change: removal, ..
             },
         ) = (&plan, &removal_check, request)
-            && let TopologyChange::RemoveRegion { region, heir } = **removal
+            && let TopologyChange::RemoveRegion {
+                region,
+                heir,
+                ref destination,
+            } = **removal
         {
             let is_placed = |id| state.view.regions.contains_key(&id);
             match self.validate_removal(state, region, heir) {
                 // The addition of either region may precede this removal in the log.
-                Ok(None) if !(is_placed(region) && is_placed(heir)) => {}
+                Ok(None)
+                    if !(is_placed(region) && is_placed(heir))
+                        && *destination != CellDestination::None => {}
                 Err(TopologyError::UnknownRegion(_)) => {}
                 Ok(blocked_removal) => {
+                    let destination = destination.clone();
                     self.removal_checks.begin_check(
                         context,
                         change,
                         [region, heir],
+                        destination,
                         blocked_removal,
                     )?;
                     return Ok(None);
@@ -267,7 +275,7 @@ impl DirectoryLeader {
         match request.clone() {
             ControlRequest::ChangeTopology { key, change } => {
                 self.require_finished_recovery()?;
-                self.check_change(view, &change)?;
+                self.check_change(state, &change)?;
                 Ok(DirectoryCommand::Topology(TopologyCommand::Accept {
                     key,
                     change,
@@ -397,14 +405,25 @@ impl DirectoryLeader {
         status
     }
 
-    /// Refuses invalid contents, and an heir that is known to be too small.
+    /// Refuses invalid contents or destinations, and an heir that is known to be too small.
     fn check_change(
         &self,
-        view: &ClusterView,
+        state: &DirectoryState,
         change: &TopologyChange,
     ) -> Result<(), ControlError> {
+        let view = &state.view;
         view.require_running()?;
-        if let TopologyChange::RemoveRegion { region, heir } = *change {
+        if let TopologyChange::RemoveRegion {
+            region,
+            heir,
+            ref destination,
+        } = *change
+        {
+            let find_cell_count = |id| Some(state.changes.topology.regions.get(&id)?.cell_count);
+            (find_cell_count(region)
+                .map_or(Ok(()), |count| destination.check_removed_cells(count)))
+            .and(find_cell_count(heir).map_or(Ok(()), |count| destination.check_heir_cells(count)))
+            .map_err(|error| ControlError::Invalid(error.to_string()))?;
             let statuses = [region, heir]
                 .into_iter()
                 .filter_map(|id| self.observations.get_region_status(GroupId(id.0)));

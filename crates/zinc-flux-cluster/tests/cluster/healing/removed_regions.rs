@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::control::TopologyChange;
 use zinc_flux_cluster::{RegionRequest, Request, RequestError};
 use zinc_flux_ledger::RegionId;
 
@@ -18,10 +17,7 @@ fn the_cut_of_a_removed_region_without_a_quorum_is_evicted() {
         .nodes
         .clone();
     let epoch = cluster.run_audit(0, true).result.epoch;
-    let id = cluster.begin_change(TopologyChange::RemoveRegion {
-        region,
-        heir: REGION_0,
-    });
+    let id = cluster.begin_change(crate::topology::build_removal(region, REGION_0));
     assert_eq!(cluster.wait_for_progress(id).pending_work, None);
     let request = Request::Region(region, RegionRequest::ReadCutSnapshot { epoch });
     cluster.execute_request(0, request.clone()).unwrap();

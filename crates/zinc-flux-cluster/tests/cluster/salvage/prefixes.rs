@@ -101,10 +101,7 @@ fn draw_change(rng: &mut Rng, regions: &[RegionId], new_id: RegionId) -> Control
             account.or_default().balances = [(ORE, 50)].into();
             build_addition(vec![region], &[[first, new_id]])
         }
-        2 | 3 => TopologyChange::RemoveRegion {
-            region: first,
-            heir: second,
-        },
+        2 | 3 => crate::topology::build_removal(first, second),
         4 => TopologyChange::RemoveBorder([first, RegionId(first.0 + 1)]),
         5 => build_addition(Vec::new(), &[[first, second]]),
         _ => {

@@ -7,12 +7,13 @@ use axum::extract::{Path, Query};
 use axum::{Extension, Json};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use zinc_flux_api::{
-    ChangeProgress, CommandKey, NewRegion, StateValue, Topology, TopologyChange, TopologyRegion,
+    CellDestination, ChangeProgress, CommandKey, NewRegion, StateValue, Topology, TopologyChange,
+    TopologyRegion,
 };
 use zinc_flux_cluster::control::{self, ControlError, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{Request, Response};
 use zinc_flux_ledger::{
-    Account, AccountId, ApplicationState, RegionContents, RegionId, StateEntry, TickRate,
+    Account, AccountId, ApplicationState, RegionContents, RegionId, StateEntry, TickRate, world,
 };
 
 use super::{
@@ -102,9 +103,19 @@ fn decode_change(
                 reason,
             }
         }
-        TopologyChange::RemoveRegion { region, heir } => control::TopologyChange::RemoveRegion {
+        TopologyChange::RemoveRegion {
+            region,
+            heir,
+            destination,
+        } => control::TopologyChange::RemoveRegion {
             region: RegionId(region),
             heir: RegionId(heir),
+            destination: match destination {
+                None => world::CellDestination::None,
+                Some(CellDestination::Cell(cell)) => world::CellDestination::Cell(cell),
+                Some(CellDestination::CellMap(cells)) => world::CellDestination::Map(cells.into()),
+                Some(CellDestination::Modulo) => world::CellDestination::Modulo,
+            },
         },
         TopologyChange::CloseBorder(ids) => control::TopologyChange::CloseBorder(ids.map(RegionId)),
         TopologyChange::OpenBorder(ids) => control::TopologyChange::OpenBorder(ids.map(RegionId)),

@@ -178,7 +178,11 @@ async fn a_lost_reply_is_retried_or_reported_as_unknown() {
 #[tokio::test]
 async fn a_removed_region_resolves_a_command_whose_reply_was_lost() {
     let mut cluster = HttpCluster::start(1);
-    let removal = TopologyChange::RemoveRegion { region: 0, heir: 1 };
+    let removal = TopologyChange::RemoveRegion {
+        region: 0,
+        heir: 1,
+        destination: Some(zinc_flux_api::CellDestination::Cell(0)),
+    };
     let progress = cluster.client.change_topology(&removal).await.unwrap();
     poll_until(async || {
         let result = cluster.client.await_topology_change(progress.version).await;

@@ -154,7 +154,9 @@ async fn retried_addition_gets_its_original_answer() {
             "/v1/quantities?",
             json!({"name": "mana", "scale": "1", "escrow_bound": "1000"}),
         ),
-        KeyedRequest::for_topology(json!({"remove_region": {"region": 701, "heir": 0}})),
+        KeyedRequest::for_topology(
+            json!({"remove_region": {"region": 701, "heir": 0, "destination": "modulo"}}),
+        ),
     ] {
         let (status, body) = request.fetch_answer(&cluster).await;
         assert_eq!(status, 200, "{body}");
@@ -205,7 +207,9 @@ async fn client_repeats_one_key_per_call() {
 #[tokio::test]
 async fn unknown_quantity_at_a_removed_region_is_checked_with_the_directory() {
     let cluster = HttpCluster::start(1);
-    let removal = KeyedRequest::for_topology(json!({"remove_region": {"region": 0, "heir": 1}}));
+    let removal = KeyedRequest::for_topology(
+        json!({"remove_region": {"region": 0, "heir": 1, "destination": {"cell": 0}}}),
+    );
     assert_eq!(removal.fetch_answer(&cluster).await.0, 200);
     let answer = cluster
         .post_new_command(json!([super::build_source("mana", 1)]))

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::world::CellDestination;
 use zinc_flux_ledger::{AccountId, LinkDefinition, RegionId, StepAction};
 use zinc_flux_replication::LogId;
 
@@ -72,6 +73,14 @@ impl ChangeKey {
             value,
             checksum: crc32fast::hash(&encoded_change),
         }
+    }
+
+    /// Returns whether this key was stored for `change`. Before format 4, a removal without a
+    /// destination was stored as one with `Modulo`.
+    pub fn is_for_change(self, change: &TopologyChange) -> bool {
+        self == Self::new(self.value, change)
+            || matches!(*change, TopologyChange::RemoveRegion { region, heir, destination: CellDestination::None }
+                if self.is_for_change(&TopologyChange::RemoveRegion { region, heir, destination: CellDestination::Modulo }))
     }
 }
 
@@ -149,7 +158,7 @@ impl PendingChange {
             TopologyChange::Add { regions, .. } => {
                 region_ids.extend(regions.iter().map(|region| region.id))
             }
-            &TopologyChange::RemoveRegion { region, heir } => region_ids.extend([region, heir]),
+            &TopologyChange::RemoveRegion { region, heir, .. } => region_ids.extend([region, heir]),
             _ => {}
         }
         region_ids
@@ -215,7 +224,7 @@ impl PendingChange {
             (Phase::Stop, &TopologyChange::RemoveRegion { region, .. }) => {
                 vec![(region, StepAction::Stop)]
             }
-            (Phase::Seal, &TopologyChange::RemoveRegion { region, heir }) => {
+            (Phase::Seal, &TopologyChange::RemoveRegion { region, heir, .. }) => {
                 vec![(region, StepAction::Seal { heir })]
             }
             (Phase::RetireLinks, _) => self.list_border_steps(StepAction::RetireLinks),

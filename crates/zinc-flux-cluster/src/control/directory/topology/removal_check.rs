@@ -3,11 +3,12 @@
 //! Invariant: a sealed region gets another heir only after the previous one has committed that it
 //! has not inherited the region and ignores every attempt so far. The directory logs either the
 //! replacement or another attempt. The check of the sizes is only advisory: it omits an unreachable
-//! region, and both regions keep changing.
+//! region, and both regions keep changing. The heir checks them again, and the destination too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use zinc_flux_ledger::world::CellDestination;
 use zinc_flux_ledger::{Occupancy, RegionId, Removal, StepAction, StepPosition};
 
 use super::round::RoundInput;
@@ -28,6 +29,7 @@ struct Check<T> {
     caller: T,
     region: RegionId,
     heir: RegionId,
+    destination: CellDestination,
     pending_requests: BTreeMap<RequestId, RegionId>,
     /// `None` once the sizes have been compared.
     occupancies: Option<BTreeMap<RegionId, Occupancy>>,
@@ -52,6 +54,7 @@ impl<T> RemovalChecks<T> {
         context: &mut Context,
         caller: T,
         [region, heir]: [RegionId; 2],
+        destination: CellDestination,
         blocked_removal: Option<(Removal, u32)>,
     ) -> Result<(), ControlError> {
         if self.0.len() >= MAX_CHECK_COUNT {
@@ -63,6 +66,7 @@ impl<T> RemovalChecks<T> {
             caller,
             region,
             heir,
+            destination,
             pending_requests: BTreeMap::new(),
             occupancies: Some(BTreeMap::new()),
             previous_heir: blocked_removal.map(|(removal, _)| removal.heir),
@@ -101,6 +105,7 @@ impl<T> RemovalChecks<T> {
         if check.pending_requests.is_empty()
             && let Some(occupancies) = check.occupancies.take()
         {
+            check.check_destination(occupancies.get(&check.region));
             check.compare_sizes(occupancies);
             check.exclude_previous_heir(context, input);
         }
@@ -141,6 +146,24 @@ impl<T> Check<T> {
                 self.result = Err(ControlError::Unavailable(format!(
                     "an earlier removal of region {} has heir {addressee}, which has not released it: {error}",
                     self.region
+                )));
+            }
+            _ => {}
+        }
+    }
+
+    /// A removal without a destination would stop a region whose cells hold units, so it needs `occupancy`.
+    fn check_destination(&mut self, occupancy: Option<&Occupancy>) {
+        let region = self.region;
+        match occupancy.map(|occupancy| occupancy.check_destination(&self.destination)) {
+            Some(Err(error)) => {
+                self.result = Err(ControlError::Conflict(format!(
+                    "region {region} is not removed: {error}"
+                )));
+            }
+            None if self.destination == CellDestination::None => {
+                self.result = Err(ControlError::Unavailable(format!(
+                    "region {region} has not confirmed that its cells are empty, and the removal has no destination for them"
                 )));
             }
             _ => {}

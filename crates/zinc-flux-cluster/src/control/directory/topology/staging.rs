@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use zinc_flux_ledger::limits::MAX_NAME_BYTES;
+use zinc_flux_ledger::limits::{MAX_CELL_COUNT, MAX_NAME_BYTES};
+use zinc_flux_ledger::world::CellDestination;
 use zinc_flux_ledger::{HistoryContext, RegionContents, RegionDefinition, RegionState};
 use zinc_flux_replication::NodeId;
 
@@ -67,6 +68,17 @@ pub(in super::super) fn validate_contents(
     view: &ClusterView,
     change: &TopologyChange,
 ) -> Result<(), String> {
+    if let TopologyChange::RemoveRegion {
+        destination: CellDestination::Map(cells),
+        ..
+    } = change
+        && cells.len() > MAX_CELL_COUNT
+    {
+        return Err(format!(
+            "the cell map has {} entries, above the limit of {MAX_CELL_COUNT}",
+            cells.len()
+        ));
+    }
     let TopologyChange::Add {
         regions,
         borders,

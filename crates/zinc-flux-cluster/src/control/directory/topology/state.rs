@@ -101,7 +101,7 @@ impl TopologyState {
             (self.complete_changes.iter()).map(|(key, progress)| (*key, progress.version));
         let mut keys = pending_keys.chain(complete_keys.rev());
         match keys.find(|(stored_key, _)| stored_key.value == key) {
-            Some((stored_key, version)) if stored_key != ChangeKey::new(key, change) => {
+            Some((stored_key, version)) if !stored_key.is_for_change(change) => {
                 Err(ControlError::Conflict(format!(
                     "key {} was already used for a different change, with version {version}",
                     CommandKey(key)
@@ -137,11 +137,12 @@ impl TopologyState {
     pub fn find_sealing_removal(&self, region: RegionId) -> Option<(Removal, u32)> {
         self.pending_changes.iter().find_map(|(&version, pending)| {
             match (pending.get_phase(), &*pending.change) {
-                (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region: id, heir })
-                    if id == region =>
-                {
-                    Some((Removal { version, heir }, pending.phase_index))
-                }
+                (
+                    Some(Phase::Inherit),
+                    &TopologyChange::RemoveRegion {
+                        region: id, heir, ..
+                    },
+                ) if id == region => Some((Removal { version, heir }, pending.phase_index)),
                 _ => None,
             }
         })
@@ -332,7 +333,7 @@ impl TopologyState {
         replaced_version: u64,
         replacement: &TopologyChange,
     ) -> Result<(), ControlError> {
-        let TopologyChange::RemoveRegion { region, heir } = *replacement else {
+        let TopologyChange::RemoveRegion { region, heir, .. } = *replacement else {
             return Ok(());
         };
         if !self.pending_changes.contains_key(&replaced_version) {
@@ -429,7 +430,7 @@ impl TopologyState {
             (Some(Phase::RetireLinks), _) => {
                 update_neighbors(view, log_id, &pending.borders, false)
             }
-            (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir }) => {
+            (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir, .. }) => {
                 // The topology also counts the regions whose removal is only accepted.
                 let mut removed_regions = self.topology.removed_regions.clone();
                 for other in self.pending_changes.values() {
@@ -504,7 +505,7 @@ fn apply_change(
             }
             Ok(borders.iter().map(|border| border.regions).collect())
         }
-        TopologyChange::RemoveRegion { region, heir } => {
+        TopologyChange::RemoveRegion { region, heir, .. } => {
             let neighbors = topology.remove_region(region, heir)?;
             Ok(neighbors
                 .into_iter()

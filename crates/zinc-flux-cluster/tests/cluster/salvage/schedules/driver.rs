@@ -375,7 +375,7 @@ impl Driver {
                 let locations = self.model.account_regions.values_mut();
                 (locations.filter(|regions| regions.contains(&region)))
                     .for_each(|regions| regions.push(heir));
-                TopologyChange::RemoveRegion { region, heir }
+                crate::topology::build_removal(region, heir)
             }
             Step::AddBorder(regions) => build_addition(Vec::new(), &[regions]),
             Step::CloseBorder(regions) => TopologyChange::CloseBorder(regions),

@@ -1,6 +1,6 @@
 //! The directory, or a region that is being removed, loses changes of the topology.
 
-use zinc_flux_cluster::control::{ControlRequest, TopologyChange};
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{GroupId, NodeId};
 use zinc_flux_ledger::salvage::AdjustmentCause;
 
@@ -325,7 +325,7 @@ fn revived_region_without_a_quorum_is_at_risk() {
     // Node 3 keeps its replica, and only node 4 tells the salvage of the removal.
     cluster.nodes[3].partition_index = 1;
     let (region, heir) = (REGION_1, REGION_0);
-    cluster.begin_change(TopologyChange::RemoveRegion { region, heir });
+    cluster.begin_change(crate::topology::build_removal(region, heir));
     cluster.wait_until(10, |cluster| {
         let view = cluster.get_core(4).get_cluster_view();
         !view.regions.contains_key(&region)

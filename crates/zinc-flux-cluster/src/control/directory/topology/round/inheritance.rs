@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use zinc_flux_ledger::world::CellDestination;
 use zinc_flux_ledger::{AccountId, AccountPointer, RegionId, StepAction};
 
 use super::super::state::TopologyCommand;
@@ -20,6 +21,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct InheritanceRound {
     heir: RegionId,
+    destination: CellDestination,
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
     /// The request that takes the payload to the heir.
@@ -32,8 +34,8 @@ impl InheritanceRound {
     pub fn begin(
         context: &mut Context,
         requests: &mut RoundRequests,
-        region: RegionId,
-        heir: RegionId,
+        [region, heir]: [RegionId; 2],
+        destination: CellDestination,
     ) -> Self {
         requests.send_to_region(
             context,
@@ -43,6 +45,7 @@ impl InheritanceRound {
         );
         Self {
             heir,
+            destination,
             pointers: Vec::new(),
             inheritance_request: None,
             excluded_step_index: None,
@@ -65,7 +68,14 @@ impl InheritanceRound {
         match response {
             RegionResponse::MergePayload(payload, regions, feeds, receipts, history) => {
                 self.pointers = payload.list_pointers(self.heir).collect();
-                let action = StepAction::Inherit(payload, regions, feeds, receipts, history);
+                let action = StepAction::Inherit(
+                    payload,
+                    regions,
+                    feeds,
+                    receipts,
+                    history,
+                    self.destination.clone(),
+                );
                 self.inheritance_request =
                     Some(requests.send_step(context, input, self.heir, action));
                 self.renew_lease(context);

@@ -80,14 +80,19 @@ impl Round {
                 round.probe_creators(context, input, &mut requests, pending, renews_attempts);
                 PhaseRound::Staging(round)
             }
-            (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir }) => {
-                PhaseRound::Inheritance(InheritanceRound::begin(
-                    context,
-                    &mut requests,
+            (
+                Some(Phase::Inherit),
+                TopologyChange::RemoveRegion {
                     region,
                     heir,
-                ))
-            }
+                    destination,
+                },
+            ) => PhaseRound::Inheritance(InheritanceRound::begin(
+                context,
+                &mut requests,
+                [*region, *heir],
+                destination.clone(),
+            )),
             _ => PhaseRound::Steps(StepRound::begin(context, input, &mut requests, pending)),
         };
         Self { requests, phase }
