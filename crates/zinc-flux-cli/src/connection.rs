@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use zinc_flux::world::WorldDefinition;
 use zinc_flux_api::ClusterFile;
+pub use zinc_flux_client::choose_transfer_count;
 use zinc_flux_client::{Client, ClientConfig};
 
 use crate::arguments::Connection;
@@ -13,22 +13,6 @@ use crate::failure::Failure;
 /// The number of per-region requests that a command keeps in flight.
 pub const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// The cell values of the regions in flight. An export needs about 30 bytes for each.
-const MAX_TRANSFERRED_VALUE_COUNT: usize = 3 << 24;
-
-/// A world with many regions gets one concurrent transfer for this many, up to the maximum.
-const REGIONS_PER_TRANSFER: usize = 512;
-const MAX_TRANSFER_COUNT: usize = 64;
-
-/// Returns how many regions of `definition` to upload or download at once.
-pub fn choose_transfer_count(definition: &WorldDefinition) -> usize {
-    let cell_counts = definition.regions.iter().map(|region| region.cell_count);
-    let value_count = cell_counts.max().unwrap_or(0) as usize * definition.quantities.len();
-    let max_count = (definition.regions.len() / REGIONS_PER_TRANSFER)
-        .clamp(CONCURRENT_REQUEST_COUNT, MAX_TRANSFER_COUNT);
-    (MAX_TRANSFERRED_VALUE_COUNT / value_count.max(1)).clamp(1, max_count)
-}
 
 impl Connection {
     pub fn load_cluster_file(&self) -> Result<ClusterFile> {

@@ -1,6 +1,6 @@
 //! Changes to a cluster. They need the `admin` scope.
 
-mod snapshots;
+pub(crate) mod snapshots;
 mod upgrade;
 
 use bytes::Bytes;

@@ -33,6 +33,7 @@ mod window;
 
 use std::sync::Arc;
 
+pub use admin::snapshots::choose_transfer_count;
 pub use commands::generate_command_key;
 pub use config::ClientConfig;
 use connection::StreamKind;

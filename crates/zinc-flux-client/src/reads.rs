@@ -127,11 +127,7 @@ impl Client {
 
     /// Returns the encoded state of `region` at the recent audit with `epoch`.
     pub async fn read_cut_snapshot(&self, region: u32, epoch: u64) -> Result<Bytes, ClientError> {
-        let request =
-            ApiRequest::for_region(Method::GET, region, &format!("cuts/{epoch}/snapshot"));
-        self.transport
-            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
-            .await
+        self.read_cut_snapshot_part(region, epoch, 0, None).await
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use zinc_flux::RegionId;
 use zinc_flux::audit::{AuditVerdict, ExportLine};
 use zinc_flux_client::api::{Audit, ClusterStatus};
-use zinc_flux_client::{Client, ClientConfig};
+use zinc_flux_client::{Client, ClientConfig, choose_transfer_count};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::history::{AuditObservation, CutObservation, to_microseconds};
@@ -26,9 +26,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The cluster status may not reflect a fault for this long.
 const MAX_STATUS_LAG: Duration = Duration::from_secs(5);
 const MAX_PENDING_AUDIT_COUNT: usize = 16;
-const MAX_PENDING_SNAPSHOT_COUNT: usize = 16;
-/// A failed export is repeated within this time, because a leader change may discard the cut.
+/// A failed export is repeated within this time, because a node that stops may lose its part of the cut.
 const EXPORT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// One export of a large world outlasts that timeout.
+const MIN_EXPORT_ATTEMPT_COUNT: usize = 3;
 
 struct Auditor<'a> {
     state: &'a RunState,
@@ -54,9 +55,17 @@ pub async fn run_auditor(
         auditor.wait_for_drain()
     );
     let retry_deadline = clock.get_time() + EXPORT_RETRY_TIMEOUT;
+    let mut attempt_count = 0;
     loop {
+        attempt_count += 1;
         match auditor.export_final_cut().await {
-            Err(_) if !clock.has_reached(retry_deadline) => sleep(POLL_INTERVAL).await,
+            Err(error)
+                if attempt_count < MIN_EXPORT_ATTEMPT_COUNT
+                    || !clock.has_reached(retry_deadline) =>
+            {
+                eprintln!("export {attempt_count} of the final cut failed: {error:#}");
+                sleep(POLL_INTERVAL).await
+            }
             result => return result.context("cannot export the final cut"),
         }
     }
@@ -194,11 +203,10 @@ impl Auditor<'_> {
     }
 
     async fn export_final_cut(&self) -> anyhow::Result<()> {
+        let transfer_count = choose_transfer_count(&self.client.get_world_definition().await?);
         let epoch = self.run_drain_audit(true).await?.epoch;
         (stream::iter(self.state.plan.list_regions()).map(Ok))
-            .try_for_each_concurrent(MAX_PENDING_SNAPSHOT_COUNT, |region| {
-                self.export_region(epoch, region)
-            })
+            .try_for_each_concurrent(transfer_count, |region| self.export_region(epoch, region))
             .await
     }
 

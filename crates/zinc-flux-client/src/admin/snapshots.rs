@@ -4,9 +4,27 @@ use bytes::Bytes;
 use reqwest::Method;
 use zinc_flux_api::ArchivedWorld;
 use zinc_flux_blob::BlobReference;
+use zinc_flux_ledger::world::WorldDefinition;
 
 use crate::transport::{ApiRequest, LONG_ATTEMPT_TIMEOUT};
 use crate::{Client, ClientError};
+
+/// The cell values of the regions in flight. An export needs about 30 bytes for each.
+const MAX_TRANSFERRED_VALUE_COUNT: usize = 3 << 24;
+
+/// A world with many regions gets one concurrent transfer for this many, within these limits.
+const REGIONS_PER_TRANSFER: usize = 256;
+const MIN_TRANSFER_COUNT: usize = 16;
+const MAX_TRANSFER_COUNT: usize = 64;
+
+/// Returns how many regions of `definition` to upload or download at once.
+pub fn choose_transfer_count(definition: &WorldDefinition) -> usize {
+    let cell_counts = definition.regions.iter().map(|region| region.cell_count);
+    let value_count = cell_counts.max().unwrap_or(0) as usize * definition.quantities.len();
+    let max_count = (definition.regions.len() / REGIONS_PER_TRANSFER)
+        .clamp(MIN_TRANSFER_COUNT, MAX_TRANSFER_COUNT);
+    (MAX_TRANSFERRED_VALUE_COUNT / value_count.max(1)).clamp(1, max_count)
+}
 
 impl Client {
     /// Like [`read_cut_snapshot`](Self::read_cut_snapshot), from `offset` on. Fewer than `max_bytes` mark the end.

@@ -39,7 +39,8 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
 use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, RequestError, Response,
+    get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -102,6 +103,10 @@ pub(super) struct Replica {
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
+    /// The cut epoch at which this replica last stopped leading.
+    last_led_epoch: Option<u64>,
+    /// Whether the records that are being applied must retain the snapshot of a marker.
+    is_primary_copy: bool,
     pub tick_outcomes: TickOutcomes,
     pub failures: FailureHistory,
     event_history: EventHistory,
@@ -128,6 +133,8 @@ impl Replica {
             is_discarded: false,
             elected_term: None,
             leadership: None,
+            last_led_epoch: None,
+            is_primary_copy: false,
             tick_outcomes: TickOutcomes::default(),
             failures,
             sweep_time: None,
@@ -258,7 +265,11 @@ impl Replica {
         let (queue, state) = (&mut shared.backlogs, &mut *self.state);
         let byte_count =
             (self.backlog).apply_records(queue, state, max_bytes, |state, applied| {
-                let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
+                let cuts = (
+                    &mut shared.cut_retention,
+                    &mut shared.snapshot_jobs,
+                    self.is_primary_copy,
+                );
                 handle_applied(
                     context,
                     cuts,
@@ -273,8 +284,11 @@ impl Replica {
 
     /// Sets what the next records retain.
     fn configure_state(&mut self) {
-        // A follower's snapshot only lets an export survive a failover.
-        let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
+        // A follower's snapshot only lets an export survive a failover. A former leader may have proposed
+        // the next marker, however, and its successor applied that as a follower.
+        self.is_primary_copy =
+            self.elected_term.is_some() || self.last_led_epoch == Some(self.state.get_epoch());
+        let omits_snapshots = !self.is_primary_copy && is_large_region(&self.state);
         self.state.set_omits_cut_snapshots(omits_snapshots);
     }
 
@@ -308,7 +322,6 @@ impl Replica {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        shared: &mut SharedResources,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) {
@@ -330,18 +343,12 @@ impl Replica {
         let lacks_quantity = matches!(&request, AnyRegionRequest::Public(read)
             if read.find_unknown_quantity(self.state.get_quantities().len()).is_some());
         let is_served = request.is_served_in(self.state.get_phase()) && !lacks_quantity;
-        // A cut is committed, so any replica that retains it may answer. Only a leader can deny it.
-        if let Some((epoch, range)) = request.get_snapshot_range()
-            && ((is_served && self.leadership.is_some())
-                || (self.state.get_cut(epoch)).is_ok_and(|cut| cut.snapshot.is_some()))
+        // This node lacks the snapshot, which only a leader can report as final.
+        if let Some((epoch, _)) = request.get_snapshot_range()
+            && is_served
+            && self.leadership.is_some()
         {
-            if range.end < usize::MAX {
-                // A download in parts may outlast the retention.
-                (shared.cut_retention).renew_epoch(context.now.monotonic, epoch);
-            }
-            self.state.record_cut_read(epoch);
-            let read = SnapshotUse::Read(reply_to, range);
-            return (shared.snapshot_jobs).start_cut_job(context, &self.state, epoch, read);
+            return context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
         }
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
@@ -386,7 +393,9 @@ impl Replica {
     }
 
     pub fn end_leadership(&mut self, context: &mut Context) {
-        self.elected_term = None;
+        if self.elected_term.take().is_some() {
+            self.last_led_epoch = Some(self.state.get_epoch());
+        }
         self.forget_term();
         self.release_from_host(context);
         if let Some(leadership) = self.leadership.take() {
@@ -640,7 +649,7 @@ impl Replica {
 /// Acts on the contents of a record that `state` has applied.
 fn handle_applied(
     context: &mut Context,
-    (cut_retention, snapshot_jobs): (&mut CutRetention, &mut SnapshotJobs),
+    (cut_retention, snapshot_jobs, is_primary_copy): (&mut CutRetention, &mut SnapshotJobs, bool),
     (leadership, event_history): (Option<&mut Leadership>, &mut EventHistory),
     state: &mut RegionState,
     applied: &AppliedRecord,
@@ -653,9 +662,11 @@ fn handle_applied(
     }
     if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
         let now = context.now.monotonic;
-        cut_retention.track_snapshot(now, state, marker.epoch, leadership.is_some());
-        if needs_early_encoding(state) {
-            snapshot_jobs.start_cut_job(context, state, marker.epoch, SnapshotUse::Retention);
+        cut_retention.track_snapshot(now, state, marker.epoch, is_primary_copy);
+        if needs_early_encoding(state)
+            && let Some(snapshot) = cut_retention.find_snapshot(key.0, Some(state), marker.epoch)
+        {
+            snapshot_jobs.start_job(context, snapshot, SnapshotUse::Retention);
         }
     }
     let has_events = context.config.role == NodeRole::Storage && event_history.add_record(applied);

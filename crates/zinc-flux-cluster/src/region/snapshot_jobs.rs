@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use zinc_flux_blob::BlobError;
-use zinc_flux_ledger::{LazySnapshot, RegionId, RegionState};
+use zinc_flux_ledger::{LazySnapshot, RegionId};
 use zinc_flux_replication::SnapshotRequest;
 
 use crate::context::Context;
@@ -104,10 +104,11 @@ impl SnapshotJobs {
         snapshot: LazySnapshot,
         snapshot_use: SnapshotUse,
     ) {
-        self.queue_job(context, snapshot, snapshot_use, Default::default());
+        self.start_cut_job(context, snapshot, snapshot_use, Default::default());
     }
 
-    fn queue_job(
+    /// Like [`start_job`](Self::start_job), for the cut whose region and epoch are `origin`.
+    pub fn start_cut_job(
         &mut self,
         context: &mut Context,
         snapshot: LazySnapshot,
@@ -125,22 +126,6 @@ impl SnapshotJobs {
             job.finish(context);
         } else {
             self.queue.push_back(job);
-        }
-    }
-
-    /// Starts a job for the snapshot that `state` retains for `epoch`. Without one, a read fails.
-    pub fn start_cut_job(
-        &mut self,
-        context: &mut Context,
-        state: &RegionState,
-        epoch: u64,
-        snapshot_use: SnapshotUse,
-    ) {
-        let (region, cut) = (state.get_id(), state.get_cut(epoch).ok());
-        if let Some(snapshot) = cut.and_then(|cut| cut.snapshot.clone()) {
-            self.queue_job(context, snapshot, snapshot_use, (region, epoch));
-        } else if let SnapshotUse::Read(reply_to, _) = snapshot_use {
-            context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
         }
     }
 

@@ -12,7 +12,7 @@ mod removal;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_replication::GroupId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::message::{AnyRequest, RequestId, RequestResult};
 pub(crate) use inbound::{InboundRequest, InboundRequests, ReplyTo};
@@ -67,6 +67,11 @@ enum RequestMessage<Body = AnyRequest, Outcome = RequestResult> {
     Missing {
         id: RequestId,
         attempt_number: u32,
+    },
+    /// Precedes the refusal of a cut's read: `nodes` have had a replica of its region.
+    FormerNodes {
+        id: RequestId,
+        nodes: Vec<NodeId>,
     },
 }
 

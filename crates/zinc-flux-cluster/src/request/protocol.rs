@@ -47,6 +47,7 @@ impl Context {
                 }
             }
             RequestMessage::InProgress { id } => self.confirm_request(from, id),
+            RequestMessage::FormerNodes { id, nodes } => self.add_cut_candidates(id, &nodes),
             RequestMessage::Missing { id, attempt_number } => {
                 self.resend_missing_request(from, id, attempt_number);
             }

@@ -3,6 +3,7 @@
 //! Invariant: a route is only a hint. A stale route costs a redirect, never a wrong answer.
 //! Routes come from a group's own replicas, so they stay current without the directory.
 
+mod former_nodes;
 mod protocol;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use zinc_flux_ledger::world::{MAX_REGION_ID, RegionSet};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, GroupSet, NodeId};
 
+use self::former_nodes::FormerNodes;
 use crate::message::ClusterView;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -104,6 +106,7 @@ pub(crate) struct RouteTable {
     view: Arc<ClusterView>,
     /// The regions of `view` that have not been removed.
     pub(crate) regions: Arc<RegionSet>,
+    pub(crate) former_nodes: FormerNodes,
 }
 
 impl RouteTable {
@@ -135,6 +138,7 @@ impl RouteTable {
             let is_retained = |group: &GroupId| !view.removals.is_deleted(RegionId(group.0));
             self.routes.retain(|group, _| is_retained(group));
             self.subscribers.retain(|group, _| is_retained(group));
+            (self.former_nodes).retain_regions(|region| !view.removals.is_deleted(region));
             self.regions = Arc::new(view.iter_regions().map(|(id, _)| id).collect());
         }
         self.view = view;

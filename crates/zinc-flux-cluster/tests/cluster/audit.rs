@@ -409,7 +409,7 @@ fn one_of_two_clocks_misdates_no_audit() {
 }
 
 #[test]
-fn a_cut_is_readable_until_no_running_replica_retains_it() {
+fn a_cut_is_readable_until_no_running_node_retains_it() {
     let mut cluster = start_world(6, 1);
     let nodes = cluster.get_core(0).get_cluster_view().regions[&REGION_0]
         .nodes
@@ -417,8 +417,9 @@ fn a_cut_is_readable_until_no_running_replica_retains_it() {
     let others = Vec::from_iter((0..6).map(NodeId).filter(|node| !nodes.contains(node)));
     let epoch = cluster.run_audit(0, true).result.epoch;
     let request = Request::Region(REGION_0, RegionRequest::ReadCutSnapshot { epoch });
-    let nodes = vec![others[0], others[1], nodes[0]];
-    let (origin, holder) = (others[2].0, nodes[2].0);
+    let holders = nodes;
+    let nodes = vec![others[0], others[1], holders[0]];
+    let origin = others[2].0;
     let move_request = ControlRequest::MoveRegion {
         region: REGION_0,
         nodes,
@@ -434,7 +435,7 @@ fn a_cut_is_readable_until_no_running_replica_retains_it() {
         "{response:?}"
     );
 
-    cluster.kill_node(holder);
+    holders.iter().for_each(|node| cluster.kill_node(node.0));
     let error = cluster.execute_request(origin, request).unwrap_err();
     assert!(matches!(error, RequestError::CutEvicted { .. }), "{error}");
 }

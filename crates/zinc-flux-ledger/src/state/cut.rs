@@ -4,7 +4,7 @@
 //! that marker before it uses any message from a region that has passed its own (Lai-Yang).
 
 use std::collections::VecDeque;
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
@@ -169,6 +169,12 @@ impl RegionState {
     /// Iterates over the reports of the retained cuts.
     pub fn list_cut_reports(&self) -> impl Iterator<Item = &LazyReport> {
         self.cuts.cuts.iter().map(|cut| &cut.report)
+    }
+
+    /// Iterates over the retained snapshots, oldest first, each with the epochs that it serves.
+    pub fn list_cut_snapshots(&self) -> impl Iterator<Item = (RangeInclusive<u64>, &LazySnapshot)> {
+        (self.cuts.cuts.iter())
+            .filter_map(|cut| Some((cut.previous_epoch + 1..=cut.epoch, cut.snapshot.as_ref()?)))
     }
 
     /// Returns the approximate size of the retained cut snapshots.

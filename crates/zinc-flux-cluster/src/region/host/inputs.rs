@@ -4,6 +4,8 @@
 //! job applies them, it waits with the inputs behind it. The end of a term never waits, so a deposed
 //! leader proposes nothing.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::{GroupEvent, LogId};
@@ -171,8 +173,8 @@ impl RegionHost {
                     (context.account_jobs).drop_value(replica.state.get_accounts().clone());
                 }
                 context.account_cache.forget_region(region);
+                self.shared.cut_retention.detach_snapshots(&replica.state);
                 self.replicas.remove(region);
-                self.shared.cut_retention.recount_region(region, None);
                 if context.routes.get_view().removals.is_deleted(region) {
                     FailureHistory::delete_history(context, region);
                 }
@@ -229,11 +231,42 @@ impl RegionHost {
         {
             replica.apply_backlog_part(context, &mut self.shared, usize::MAX)?;
         }
+        if let Some((epoch, range)) = request.get_snapshot_range() {
+            if self.start_cut_read(context, reply_to, (region, epoch), range) {
+                return Ok(());
+            }
+            context.send_former_nodes(reply_to, region);
+        }
         match self.replicas.mark_dirty(region) {
-            Some(replica) => replica.handle_request(context, &mut self.shared, reply_to, request),
+            Some(replica) => replica.handle_request(context, reply_to, request),
             None => context.redirect_origin(reply_to, get_group_id(region)),
         }
         Ok(())
+    }
+
+    /// Returns whether this node retains the snapshot. A cut is committed, so any such node may answer.
+    fn start_cut_read(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        (region, epoch): (RegionId, u64),
+        range: Range<usize>,
+    ) -> bool {
+        let mut state = (self.replicas.get_mut(region)).map(|replica| &mut *replica.state);
+        let retention = &mut self.shared.cut_retention;
+        let Some(snapshot) = retention.find_snapshot(region, state.as_deref(), epoch) else {
+            return false;
+        };
+        if range.end < usize::MAX {
+            // A download in parts may outlast the retention.
+            retention.renew_epoch(context.now.monotonic, epoch);
+        }
+        if let Some(state) = &mut state {
+            state.record_cut_read(epoch);
+        }
+        let read = SnapshotUse::Read(reply_to, range);
+        (self.shared.snapshot_jobs).start_cut_job(context, snapshot, read, (region, epoch));
+        true
     }
 
     /// Applies every record of `region` that has committed, or blocks its replica.

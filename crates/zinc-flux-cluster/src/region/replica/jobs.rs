@@ -114,6 +114,7 @@ impl Replica {
         state: RegionState,
     ) {
         self.event_history = EventHistory::new(&state);
+        shared.cut_retention.detach_snapshots(&self.state);
         let previous_state = std::mem::replace(&mut *self.state, state);
         self.is_discarded = false;
         if previous_state.get_accounts().len()
@@ -176,7 +177,11 @@ impl Replica {
     ) {
         (self.backlog).remove_records(&mut shared.backlogs, summaries.len());
         for applied in summaries {
-            let cuts = (&mut shared.cut_retention, &mut shared.snapshot_jobs);
+            let cuts = (
+                &mut shared.cut_retention,
+                &mut shared.snapshot_jobs,
+                self.is_primary_copy,
+            );
             let readers = (self.leadership.as_deref_mut(), &mut self.event_history);
             handle_applied(context, cuts, readers, &mut self.state, applied);
         }

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use self::cut_reads::CutSearch;
 use self::response_delay::ResponseDelay;
 use crate::admission::{AdmissionConfig, REQUEST_COST, SharedCredits, Ticket};
 use crate::message::{
@@ -83,8 +84,8 @@ struct PendingRequest {
     large_copy_number: Option<u32>,
     /// Whether `target` has reported the request as in progress since the latest timer.
     is_confirmed: bool,
-    /// Present once the leader has lacked the cut that the request reads.
-    untried_replicas: Option<Vec<NodeId>>,
+    /// Present once a node has lacked the cut that the request reads.
+    cut_search: Option<Box<CutSearch>>,
 }
 
 impl PendingRequest {

@@ -23,7 +23,7 @@ use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_tran
 
 /// A larger request is sent to a target again only after that has answered a query with `Missing`.
 const MAX_REPEATED_BYTES: usize = 512;
-/// A follower that leaves this many reads of a cut unanswered is skipped.
+/// A node that leaves this many reads of a cut unanswered is skipped.
 const MAX_REPLICA_ATTEMPT_COUNT: u32 = 3;
 
 /// Returns how much later `request`, of `byte_count` bytes, is retransmitted than an empty one.
@@ -120,7 +120,7 @@ impl Context {
             target: None,
             large_copy_number: None,
             is_confirmed: false,
-            untried_replicas: None,
+            cut_search: None,
         };
         if let Some(group) = pending.get_group() {
             requests.by_group.insert((group, id));
@@ -176,11 +176,11 @@ impl Context {
             let is_first_redirect = pending.target.is_none() && pending.attempt_count == 1;
             // A target that holds the request is only slow, and searches would slow it further.
             let is_confirmed = std::mem::take(&mut pending.is_confirmed);
-            if pending.untried_replicas.is_some()
+            if pending.is_searching_cut()
                 && pending.unanswered_count >= MAX_REPLICA_ATTEMPT_COUNT
                 && !is_confirmed
             {
-                self.read_cut_from_next_replica(id);
+                self.skip_silent_cut_candidate(id);
                 continue;
             }
             let target = pending.target.filter(|_| !is_confirmed);
