@@ -47,3 +47,17 @@ The check itself blocks the directory leader's node once per audit, for 6.5 ms a
 
 An ordinary marker retains only sums. An export or backup sets a flag that travels with the epoch, so
 that replicas retain a snapshot. The node that serves the request converts it to JSON outside its lock.
+
+## Downloads while regions move
+
+No export of 20,000 regions finished: a snapshot ended with its replica, and a pause of balancing in the directory leader's memory was its only protection.
+
+| Option | Result |
+|---|---|
+| Replicate the pause | Not built. Repairs, drains and pins still move replicas, and a world of 20,000 regions could not balance for 400 s after each cut |
+| Send retained snapshots along with a move | Not built. It doubles each copy, for a snapshot that may already have been read |
+| The node keeps the snapshot after its replica has left | Chosen. The pause is deleted. The cost is that a moved region's memory is freed up to 10 minutes later |
+
+Each node remembers the former nodes of each region from the view's updates, and names them when it lacks a snapshot, so a restarted origin finds them too.
+Storing them in the view would also survive a restart of the origin and of all three new replicas; that case takes a new cut instead.
+A leader that has just handed over retains the next cut too, since its successor may apply the marker while it is still a follower.

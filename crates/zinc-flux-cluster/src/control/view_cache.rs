@@ -61,6 +61,8 @@ impl ViewCache {
         let previous_keys = Vec::from_iter(previous_keys.take_while(|_| has_removals));
         let has_moves = update.has_page(PageKey::Moves);
         let previous_moves = has_moves.then(|| std::mem::take(&mut view.move_sources));
+        let get_nodes = |region| Some((region, view.regions.get(&region)?.nodes.clone()));
+        let previous_nodes = Vec::from_iter(update.iter_regions().filter_map(get_nodes));
         if let Err(error) = update
             .pages
             .iter()
@@ -69,6 +71,11 @@ impl ViewCache {
             tracing::warn!(%error, "discarding the directory view after a malformed update");
             *view = ClusterView::default();
             return false;
+        }
+        for (region, nodes) in previous_nodes {
+            if let Some(placement) = view.regions.get(&region) {
+                (context.routes.former_nodes).record_move(region, &nodes, &placement.nodes);
+            }
         }
         for key in previous_keys
             .into_iter()

@@ -1,9 +1,10 @@
 //! Audits, exports, backups and restores of a running world.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_cluster::control::{ArchiveRecord, ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, WorldPlan};
 use zinc_flux_cluster::{NodeId, RegionRequest, RegionResponse, Request, RequestError, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, Violation};
 use zinc_flux_ledger::{AccountId, Operation, RegionContents, RegionId, RegionState};
@@ -165,42 +166,62 @@ fn downloaded_cuts_do_not_evict_one_that_awaits_its_download() {
 }
 
 #[test]
-fn balancing_resumes_when_an_archiver_reports_its_cut() {
-    let mut cluster = start_world(3, 12);
-    cluster.run_audit(0, true);
-    let record = ArchiveRecord {
-        start_unix_ms: 0,
-        recovery_point_unix_ms: None,
-        interval_s: 30,
-        gap_count: 0,
-    };
-    (cluster.execute_control(0, ControlRequest::SetArchive(Some(record)))).unwrap();
-    let node = cluster.add_node();
-    cluster.wait_until(20, |cluster| {
-        (0..12).any(|region| {
-            cluster
-                .get_core(node)
-                .get_region_state(RegionId(region))
-                .is_some()
-        })
-    });
-}
-
-#[test]
-fn balancing_waits_for_the_download_of_a_cut() {
+fn balancing_continues_during_the_download_of_a_cut() {
     let mut cluster = start_world(3, 12);
     let epoch = cluster.run_audit(0, true).result.epoch;
     let node = cluster.add_node();
-    cluster.run_for(Duration::from_secs(20));
+    cluster.wait_until(20, |cluster| {
+        (0..12).any(|region| cluster.find_leader(RegionId(region)) == Some(node))
+    });
     assert!((0..12).all(|region| download_region(&mut cluster, region, epoch).is_some()));
+}
+
+/// Moves region 0 to three nodes that are not among `used_nodes`, and adds those to it.
+fn move_to_unused_nodes(cluster: &mut TestCluster, used_nodes: &mut Vec<NodeId>) {
+    let nodes = (1..).map(NodeId).filter(|node| !used_nodes.contains(node));
+    let nodes = Vec::from_iter(nodes.take(3));
+    let request = ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes: nodes.clone(),
+    };
+    cluster.execute_control(nodes[0].0, request).unwrap();
     cluster.wait_until(30, |cluster| {
-        (0..12).any(|region| {
+        (used_nodes.iter()).all(|node| {
             cluster
-                .get_core(node)
-                .get_region_state(RegionId(region))
-                .is_some()
+                .get_core(node.0)
+                .get_region_state(REGION_0)
+                .is_none()
         })
     });
+    used_nodes.extend(nodes);
+}
+
+#[test]
+fn a_cut_outlives_its_replicas_and_the_leader_of_the_directory() {
+    let mut cluster = TestCluster::new(13, |_| {});
+    let mut plan = build_plan(13, 1, 1.0);
+    Arc::make_mut(&mut plan).initial_leaders = vec![NodeId(12)];
+    // The snapshot has blobs, and only the leader retains it.
+    cluster.create_world(&plan, &[build_large_snapshot(&plan)]);
+    let view = cluster.get_core(0).get_cluster_view().clone();
+    let mut used_nodes = view.regions[&REGION_0].nodes.to_vec();
+    let holder = cluster.find_leader(REGION_0).unwrap();
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let expected_state = download_region(&mut cluster, 0, epoch).unwrap();
+    for _ in 0..2 {
+        move_to_unused_nodes(&mut cluster, &mut used_nodes);
+    }
+    // The origin and the directory's replicas forget the moves.
+    for node in
+        (view.directory_nodes.iter().map(|node| node.0).chain([0])).filter(|&node| node != holder)
+    {
+        cluster.kill_process(node);
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(30));
+    }
+    assert!(download_region(&mut cluster, 0, epoch) == Some(expected_state));
+    cluster.run_for(Duration::from_mins(10));
+    assert!(download_region(&mut cluster, 0, epoch).is_none());
 }
 
 #[test]
@@ -242,10 +263,7 @@ fn fails_for_a_sender_that_is_restored_from_an_older_backup() {
     assert!(result.quantities[0].drift > Some(0));
 }
 
-#[test]
-fn only_the_leader_of_a_large_region_encodes_its_cut() {
-    let (mut cluster, plan) = (TestCluster::new(3, |_| {}), build_plan(3, 2, 1.0));
-    let mut snapshots = build_snapshots(&plan);
+fn build_large_snapshot(plan: &WorldPlan) -> Bytes {
     let accounts = (0..140_000).map(|id| (AccountId(id), Default::default()));
     let contents = RegionContents {
         columns: vec![vec![INITIAL_CELL_VALUE; CELL_COUNT as usize]],
@@ -253,10 +271,17 @@ fn only_the_leader_of_a_large_region_encodes_its_cut() {
         ..Default::default()
     };
     let definition = plan.definition.get_region_definition(RegionId(0)).unwrap();
-    snapshots[0] = RegionState::new(&definition, contents)
+    RegionState::new(&definition, contents)
         .unwrap()
         .encode_snapshot()
-        .into();
+        .into()
+}
+
+#[test]
+fn only_the_leader_of_a_large_region_encodes_its_cut() {
+    let (mut cluster, plan) = (TestCluster::new(3, |_| {}), build_plan(3, 2, 1.0));
+    let mut snapshots = build_snapshots(&plan);
+    snapshots[0] = build_large_snapshot(&plan);
     cluster.create_world(&plan, &snapshots);
     let epoch = cluster.run_audit(0, true).result.epoch;
     cluster.run_for(Duration::from_secs(2));

@@ -48,6 +48,8 @@ pub enum Action {
     ContestAccounts,
     /// Moves a region, stops a zone, and waits until the cluster has healed.
     LoseZone(ZoneLoss),
+    /// Takes a cut, and exports it after the duration. A region whose part is missing fails the run.
+    ExportCut(Duration),
     /// Resets every connection of the remote host that runs the region.
     ResetSessions(RegionId),
     /// Damages the next record of the remote host that runs the region.
@@ -99,6 +101,7 @@ impl Action {
             Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
             Self::ContestAccounts => simulation.spawn_task(run_contests(simulation.clone())),
             Self::LoseZone(ref loss) => loss.perform(simulation).await,
+            Self::ExportCut(delay) => super::audits::export_after_delay(simulation, delay).await,
             Self::ResetSessions(region) => send_to_host(simulation, region, Input::SessionReset),
             Self::DamageRecord(region, damage) => {
                 send_to_host(simulation, region, Input::RecordDamage(damage))

@@ -69,6 +69,21 @@ pub(crate) async fn take_final_cut(simulation: &Simulation, deadline: Duration) 
     }
 }
 
+/// Exports a cut `delay` after it was taken, and records an error unless it is whole.
+pub(super) async fn export_after_delay(simulation: &Simulation, delay: Duration) {
+    let result = run_audit(simulation, true).await;
+    let Some(result) = result.filter(|result| result.missing_regions.is_empty()) else {
+        return simulation.record_error("the cut for a delayed export is incomplete".to_owned());
+    };
+    simulation.sleep(delay).await;
+    if let Err(error) = export_cut(simulation, &result, false).await {
+        simulation.record_error(format!(
+            "export of epoch {} after {delay:?}: {error}",
+            result.epoch
+        ));
+    }
+}
+
 async fn run_audit(simulation: &Simulation, retains_state: bool) -> Option<AuditResult> {
     let start_us = to_microseconds(simulation.get_run_time());
     let response = simulation

@@ -27,9 +27,6 @@ const FAST_REGIONS_PER_EVACUATION: usize = 2;
 const MIN_EVACUATION_COUNT: usize = 128;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
-/// The time for which balancing moves no region after the cut of an export or a backup.
-const MIN_DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
-const DOWNLOAD_PAUSE_PER_REGION: Duration = Duration::from_millis(20);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
@@ -41,10 +38,6 @@ const PACKING_MOVE_DELAY: Duration = Duration::from_secs(3);
 const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
 
 pub(super) struct Balancer {
-    is_paused_for_download: bool,
-    download_end_time: Duration,
-    /// The cuts of the pause whose downloads are not known to have ended.
-    download_count: usize,
     live_node_count: usize,
     catch_up_end_time: Duration,
     pub max_fast_region_count: u32,
@@ -60,9 +53,6 @@ pub(super) struct Balancer {
 impl Balancer {
     pub fn new(now: Duration, max_fast_region_count: u32) -> Self {
         Self {
-            is_paused_for_download: false,
-            download_end_time: now,
-            download_count: 0,
             live_node_count: usize::MAX,
             catch_up_end_time: now,
             max_fast_region_count,
@@ -73,23 +63,6 @@ impl Balancer {
             budget: MoveBudget::default(),
             evacuation_budget: MoveBudget::default(),
         }
-    }
-
-    /// A new replica lacks the retained cuts, so a move would fail their download. A pause is never
-    /// extended, so that frequent exports cannot prevent balancing.
-    pub fn pause_balancing(&mut self, now: Duration) {
-        if !std::mem::replace(&mut self.is_paused_for_download, true) {
-            let pause =
-                MIN_DOWNLOAD_PAUSE.max(DOWNLOAD_PAUSE_PER_REGION * self.meters.len() as u32);
-            (self.download_end_time, self.download_count) = (now + pause, 0);
-        }
-        self.download_count += 1;
-    }
-
-    /// Ends the pause after its last download. An archiver's cuts would otherwise renew it at once.
-    pub fn finish_download(&mut self) {
-        self.download_count = self.download_count.saturating_sub(1);
-        self.is_paused_for_download &= self.download_count > 0;
     }
 
     pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
@@ -107,14 +80,13 @@ impl Balancer {
         self.change_times
             .retain(|_, time| now < *time + MOVE_COOLDOWN);
         self.move_start_times.retain(|_, time| now < *time);
-        self.is_paused_for_download &= now < self.download_end_time;
         if view.is_running() {
             let live_node_count = observations.count_live_members(view);
             if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
                 self.catch_up_end_time = now + CATCH_UP_PAUSE;
             }
         }
-        !self.is_paused_for_download && now >= self.catch_up_end_time
+        now >= self.catch_up_end_time
     }
 
     /// Tells `planner` which nodes are slow.
@@ -159,14 +131,11 @@ impl Balancer {
         planner: &mut Planner,
         max_move_count: usize,
     ) {
-        let may_copy = !self.is_paused_for_download;
         let budget = &mut self.evacuation_budget;
         let capacity = planner.count_fast_regions() / FAST_REGIONS_PER_EVACUATION;
         budget.refill(observations.now, capacity.max(MIN_EVACUATION_COUNT));
         let change_count = planner.get_changes().len();
-        for group in
-            planner.plan_evacuation(may_copy, max_move_count, budget.count_remaining_moves())
-        {
+        for group in planner.plan_evacuation(true, max_move_count, budget.count_remaining_moves()) {
             self.slow_nodes.record_move(observations.now, group);
         }
         budget.spend_moves(planner.get_changes().len() - change_count);
@@ -179,7 +148,7 @@ impl Balancer {
             }
         }
         planner.record_cause("shard on a slow node");
-        planner.plan_isolation(may_copy, max_move_count);
+        planner.plan_isolation(true, max_move_count);
         planner.record_cause("isolation");
     }
 

@@ -122,9 +122,6 @@ impl DirectoryLeader {
                 self.require_finished_recovery()?;
                 view.require_running()?;
                 if retains_state {
-                    self.scheduler
-                        .balancer
-                        .pause_balancing(context.now.monotonic);
                     self.audits
                         .enqueue_retaining_caller(context.now.monotonic, reply_to);
                 } else {
@@ -134,8 +131,6 @@ impl DirectoryLeader {
             }
             Public(ControlRequest::SetArchive(record)) => {
                 view.require_running()?;
-                // An archiver reports after each cut.
-                self.scheduler.balancer.finish_download();
                 DirectoryCommand::SetArchive(record)
             }
             Peer(PeerRequest::GetStatus) => return self.enqueue_status_caller(view, reply_to),
