@@ -64,7 +64,9 @@ pub use fields::{
 pub use ids::*;
 pub use input_tags::InputTags;
 pub use key_sequence::KeySequence;
-pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
+pub use leader::{
+    MissingAccount, RegionLeader, SearchPurpose, StepAction, StepError, TopologyStep,
+};
 pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{
     AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence, AccountState,

@@ -157,6 +157,8 @@ pub(crate) struct TraceRequest {
     /// See [`Claimant::is_urgent`].
     pub is_urgent: bool,
     pub includes_contents: bool,
+    /// Whether a deposed leader may report the account as present, because only messages follow the answer.
+    pub accepts_outdated_presence: bool,
 }
 
 /// Asks a region for a page of one shard's accounts. Returns `RegionResponse::KnownAccounts`.

@@ -451,7 +451,8 @@ impl AccountGate {
                 continue;
             }
             let is_stale = |(account, missing): (_, MissingAccount)| {
-                leader.find_missing_account(account, missing.needs_claim) != Some(missing)
+                (leader.find_missing_account(account, missing.needs_claim))
+                    .is_none_or(|current| current.departure != missing.departure)
             };
             if std::mem::take(&mut parked.is_outdated)
                 || parked.offer_deadline.is_some()

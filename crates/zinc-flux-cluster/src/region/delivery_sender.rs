@@ -4,9 +4,10 @@
 //! new leader repeats a batch, which the receiver recognizes. A batch without an answer may still be
 //! queued on a slow path, so it is repeated only after a probe behind it has been answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zinc_flux_ledger::{RegionId, RegionState, StreamId};
 
 use super::account_jobs::report_damaged_state;
@@ -47,56 +48,97 @@ struct PendingBatch {
 #[derive(Default)]
 pub(super) struct DeliverySender {
     sessions: BTreeMap<StreamId, Session>,
-    pending_batches: BTreeMap<RequestId, PendingBatch>,
+    pending_batches: FxHashMap<RequestId, PendingBatch>,
+    /// The applied index of the state whose outbox was last compared with `sessions`.
+    scanned_index: Option<u64>,
+    /// The streams that may be able to send, and those that wait for their `retry_time`.
+    due_streams: Vec<StreamId>,
+    retries: BTreeSet<(Duration, StreamId)>,
 }
 
 impl DeliverySender {
     /// Sends what the committed `state` holds beyond the transmitted deliveries.
     pub fn send_batches(&mut self, context: &mut Context, state: &RegionState) {
-        let mut streams = state.list_delivery_streams().peekable();
-        self.sessions.retain(|stream, session| {
-            while streams.next_if(|other| other < stream).is_some() {}
-            session.pending_batch_count > 0 || streams.peek() == Some(stream)
-        });
-        for stream in state.list_delivery_streams() {
-            let session = self.sessions.entry(stream).or_default();
-            while session.pending_batch_count < MAX_PIPELINED_BATCH_COUNT
-                && session.pending_bytes < MAX_PIPELINED_BYTES
-                && (session.failure_count == 0 || session.pending_batch_count == 0)
-                && session.retry_time <= context.now.monotonic
-                && let Some(mut batch) =
-                    state.build_delivery_batch(stream, session.transmitted_sequence)
-            {
-                if let Err(error) = batch.load_states() {
-                    report_damaged_state(context, state.get_id(), &error);
-                    session.retry_time = context.now.monotonic + MAX_RETRY_DELAY;
-                    break;
-                }
-                let (last_sequence, byte_count) =
-                    (batch.get_last_sequence(), batch.measure_bytes());
-                session.transmitted_sequence = last_sequence;
-                let is_probe = session.needs_probe;
-                if is_probe {
-                    batch = batch.build_probe();
-                }
-                session.pending_batch_count += 1;
-                session.pending_bytes += byte_count;
-                let id = context.send_request_as(
-                    Requester::RegionLeader(state.get_id()),
-                    Destination::Leader(get_group_id(stream.to_region)),
-                    AnyRequest::Region(stream.to_region, RegionPeerRequest::Deliver(batch).into()),
-                    BATCH_TIMEOUT,
-                );
-                self.pending_batches.insert(
-                    id,
-                    PendingBatch {
-                        stream,
-                        last_sequence,
-                        byte_count,
-                        is_probe,
-                    },
-                );
+        let applied_index = Some(state.get_applied_index());
+        if std::mem::replace(&mut self.scanned_index, applied_index) != applied_index {
+            self.scan_outbox(state);
+        }
+        while let Some(&(time, stream)) = self.retries.first()
+            && time <= context.now.monotonic
+        {
+            self.retries.pop_first();
+            self.due_streams.push(stream);
+        }
+        for stream in std::mem::take(&mut self.due_streams) {
+            self.send_stream_batches(context, state, stream);
+        }
+    }
+
+    /// Finds the streams with untransmitted deliveries, and drops the sessions that have ended.
+    fn scan_outbox(&mut self, state: &RegionState) {
+        let mut ends = state.list_delivery_stream_ends().peekable();
+        self.sessions.retain(|&stream, session| {
+            while let Some((new_stream, _)) = ends.next_if(|end| end.0 < stream) {
+                self.due_streams.push(new_stream);
             }
+            let end = ends.next_if(|end| end.0 == stream);
+            if end.is_some_and(|(_, sequence)| sequence > session.transmitted_sequence) {
+                self.due_streams.push(stream);
+            }
+            end.is_some() || session.pending_batch_count > 0
+        });
+        self.due_streams.extend(ends.map(|(stream, _)| stream));
+    }
+
+    fn send_stream_batches(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        stream: StreamId,
+    ) {
+        let session = self.sessions.entry(stream).or_default();
+        if session.pending_batch_count == 0 && !state.has_deliveries(stream) {
+            self.sessions.remove(&stream);
+            return;
+        }
+        while session.pending_batch_count < MAX_PIPELINED_BATCH_COUNT
+            && session.pending_bytes < MAX_PIPELINED_BYTES
+            && (session.failure_count == 0 || session.pending_batch_count == 0)
+            && session.retry_time <= context.now.monotonic
+            && let Some(mut batch) =
+                state.build_delivery_batch(stream, session.transmitted_sequence)
+        {
+            if let Err(error) = batch.load_states() {
+                report_damaged_state(context, state.get_id(), &error);
+                session.retry_time = context.now.monotonic + MAX_RETRY_DELAY;
+                break;
+            }
+            let (last_sequence, byte_count) = (batch.get_last_sequence(), batch.measure_bytes());
+            session.transmitted_sequence = last_sequence;
+            let is_probe = session.needs_probe;
+            if is_probe {
+                batch = batch.build_probe();
+            }
+            session.pending_batch_count += 1;
+            session.pending_bytes += byte_count;
+            let id = context.send_request_as(
+                Requester::RegionLeader(state.get_id()),
+                Destination::Leader(get_group_id(stream.to_region)),
+                AnyRequest::Region(stream.to_region, RegionPeerRequest::Deliver(batch).into()),
+                BATCH_TIMEOUT,
+            );
+            self.pending_batches.insert(
+                id,
+                PendingBatch {
+                    stream,
+                    last_sequence,
+                    byte_count,
+                    is_probe,
+                },
+            );
+        }
+        if session.retry_time > context.now.monotonic {
+            self.retries.insert((session.retry_time, stream));
         }
     }
 
@@ -115,6 +157,7 @@ impl DeliverySender {
         let (batch, mut notice) = (self.pending_batches.remove(&id)?, None);
         let session =
             (self.sessions.get_mut(&batch.stream)).expect("a session outlives its batches");
+        self.due_streams.push(batch.stream);
         session.pending_batch_count -= 1;
         session.pending_bytes -= batch.byte_count;
         if let Ok(Response::Region(RegionResponse::Receipt(receipt))) = *result
@@ -153,7 +196,6 @@ impl DeliverySender {
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        let retry_times = self.sessions.values().map(|session| session.retry_time);
-        retry_times.filter(|&time| time > now).min()
+        (self.retries.iter().map(|&(time, _)| time)).find(|&time| time > now)
     }
 }

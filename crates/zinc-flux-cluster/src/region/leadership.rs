@@ -221,6 +221,9 @@ impl Leadership {
 
     /// Takes the result of a request that the server or the writer has sent.
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
+        if self.server.closure_reporter.finish_report(id) {
+            return;
+        }
         let sender = &mut self.server.delivery_sender;
         if !sender.is_awaiting(id) {
             if let Some(writer) = &mut self.writer {

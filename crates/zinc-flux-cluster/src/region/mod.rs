@@ -13,6 +13,7 @@ mod background_job;
 mod backlog;
 mod cell_reads;
 mod changes;
+mod closure_reporter;
 mod commit_latency;
 mod commit_queue;
 mod cut_pacing;

@@ -265,11 +265,15 @@ fn find_cut(state: &RegionState, epoch: u64) -> Result<&Cut, RequestError> {
 }
 
 /// Returns whether a deposed leader must not answer `request`. A departure stays true, and the
-/// search continues at its destination. Any other answer may be outdated.
+/// search continues at its destination. Any other answer may be outdated, which a message tolerates of a presence.
 pub(super) fn needs_confirmation(state: &RegionState, request: TraceRequest) -> bool {
-    request.revoked_grant.is_some()
-        || state.get_accounts().contains_key(&request.account)
-        || !matches!(trace_account(state, request), AccountTrace::Departed { .. })
+    if request.revoked_grant.is_some() {
+        return true;
+    }
+    match state.get_accounts().contains_key(&request.account) {
+        true => !request.accepts_outdated_presence,
+        false => !matches!(trace_account(state, request), AccountTrace::Departed { .. }),
+    }
 }
 
 fn trace_account(state: &RegionState, request: TraceRequest) -> AccountTrace {

@@ -12,6 +12,7 @@ use zinc_flux_ledger::{
 
 use super::cell_reads::CellSelection;
 use super::changes::ChangeTracker;
+use super::closure_reporter::ClosureReporter;
 use super::commit_queue::{CommitQueue, CommittedTick};
 use super::delivery_sender::DeliverySender;
 use super::full_notices::FullNotices;
@@ -39,6 +40,7 @@ pub(super) struct RegionServer {
     reads: ReadQueue,
     change_tracker: Option<Box<ChangeTracker>>,
     pub delivery_sender: DeliverySender,
+    pub closure_reporter: ClosureReporter,
     pub handover: Handover,
     full_notices: FullNotices,
     clock: GroupClock,
@@ -59,6 +61,7 @@ impl RegionServer {
             reads: ReadQueue::default(),
             change_tracker: None,
             delivery_sender: DeliverySender::default(),
+            closure_reporter: ClosureReporter::default(),
             handover: Handover::default(),
             full_notices: FullNotices::default(),
             clock: GroupClock::new(group),
@@ -132,6 +135,7 @@ impl RegionServer {
         mut emit_event: impl FnMut(&mut Context, HostEventKind),
     ) {
         context.metrics.committed_command_count += applied.command_count as u64;
+        (self.closure_reporter).report_closures(context, self.region, &applied.closed_accounts);
         for &(peer, state) in &applied.border_changes {
             emit_event(context, HostEventKind::BorderChanged { peer, state });
         }
@@ -168,12 +172,17 @@ impl RegionServer {
     /// Sends the responses of the released ticks, which `state` now includes.
     pub fn send_released_responses(&mut self, context: &mut Context, state: &RegionState) {
         for (reply_to, response) in std::mem::take(&mut self.released_responses) {
-            self.send_response(context, state, reply_to, response);
+            if let Some(response) = self.closure_reporter.admit_response(reply_to, response) {
+                self.send_response(context, state, reply_to, response);
+            }
         }
     }
 
     /// Sends the deliveries, notices and changes that are due.
     pub fn advance(&mut self, context: &mut Context, state: &RegionState) {
+        while let Some((reply_to, response)) = self.closure_reporter.poll_response() {
+            self.send_response(context, state, reply_to, response);
+        }
         self.delivery_sender.send_batches(context, state);
         self.full_notices.advance(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
@@ -188,6 +197,7 @@ impl RegionServer {
         request: AnyRegionRequest,
     ) -> Option<AnyRegionRequest> {
         use AnyRegionRequest::{Peer, Public};
+        (self.closure_reporter).observe_request(context, reply_to, &request);
         match request {
             Peer(RegionPeerRequest::ReadInitialCut)
             | Public(
@@ -369,6 +379,7 @@ impl RegionServer {
         let trackers = self.change_tracker.into_iter();
         (self.commit_queue.into_origins())
             .chain(self.released_responses.into_iter().map(|entry| entry.0))
+            .chain(self.closure_reporter.into_origins())
             .chain(self.reads.into_origins())
             .chain(trackers.flat_map(|tracker| tracker.into_origins()))
     }

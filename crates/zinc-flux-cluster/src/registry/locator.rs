@@ -33,6 +33,9 @@ const MAX_SHARED_REQUEST_COUNT: usize = 4096;
 const RESERVED_REQUEST_COUNT: usize = 32;
 /// After this time without an answer, a speculative search asks the shard's leader.
 const SPECULATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A region that has had no leader for this long must answer a trace before it is sent further messages.
+/// They would wait for its return, although their account may have left it.
+const MAX_RECEIVER_OUTAGE: Duration = Duration::from_secs(10);
 /// The searches of one request or response that count as one step of a slice.
 const STEP_SEARCH_COUNT: usize = 8;
 
@@ -122,14 +125,14 @@ impl AccountLocator {
         }
         match request {
             LocatorRequest::Locate(account, region_hint) => {
-                let mut search = Search::new(account, None, true);
+                let mut search = Search::for_lookup(account);
                 let step = select_first_step(context, shards, &mut search, region_hint);
                 self.begin_task(context, Caller::Locate(reply_to), search, step);
             }
             LocatorRequest::ReadAccount(region, account) => {
                 let (caller, search) = (
                     Caller::ReadAccount(reply_to, region),
-                    Search::new(account, None, true),
+                    Search::for_lookup(account),
                 );
                 self.begin_task(context, caller, search, Step::Read(region));
             }
@@ -178,7 +181,7 @@ impl AccountLocator {
         let results = vec![Resolution::Unavailable; accounts.len()];
         self.resolutions.insert(reply_to, (accounts.len(), results));
         for (index, (account, missing)) in accounts.into_iter().enumerate() {
-            let mut search = Search::new(account, missing.needs_claim.then_some(claimant), false);
+            let mut search = Search::for_resolution(account, missing, claimant);
             // The region's trace also names the parcel, which may not have arrived.
             let own_region = missing.departure.map(|_| claimant.region);
             let step = select_first_step(
@@ -216,6 +219,14 @@ impl AccountLocator {
         );
         let get_allowance = || context.get_commit_allowance() * u32::from(shard.is_some());
         match (step, shard) {
+            (Step::Finish(SearchResult::Registered(pointer)), _)
+                if (context
+                    .routes
+                    .get_outage_start(get_group_id(pointer.region)))
+                .is_some_and(|time| now >= time + MAX_RECEIVER_OUTAGE) =>
+            {
+                self.queue_step(context, task.search.follow_pointer(pointer), task);
+            }
             (Step::Finish(result), _) => self.finish_task(context, task, result),
             _ if now >= task.deadline && now >= task.deadline + get_allowance() => {
                 self.finish_task(context, task, SearchResult::Failed);
@@ -506,6 +517,7 @@ impl AccountLocator {
                 let region = location.in_transit_to.unwrap_or(location.region);
                 (Resolution::Exists(region), Some(location))
             }
+            SearchResult::Registered(pointer) => (Resolution::Exists(pointer.region), None),
             SearchResult::Absent => (Resolution::Absent, None),
             SearchResult::Granted(grant, version, marker) => {
                 (Resolution::Granted(grant, version, marker), None)
@@ -580,7 +592,8 @@ fn send_to_shard(context: &mut Context, shard: ShardId, request: ShardRequest) -
     )
 }
 
-/// Starts at `region_hint`, or else where this node's own replica of the account's shard points.
+/// Starts at `region_hint`, or else where this node's own replica of the account's shard points. That
+/// replica may lack a closure, so a search that can end at the shard's leader asks it while it answers.
 fn select_first_step(
     context: &Context,
     shards: &ShardHost,
@@ -590,12 +603,13 @@ fn select_first_step(
     if let Some(region) = region_hint {
         return search.follow_hint(region);
     }
-    let step = search.query_registry();
+    let (step, account) = (search.query_registry(), search.account);
     let find_pointer = || {
-        shards.find_hint(
-            context.routes.get_view().find_shard(search.account)?,
-            search.account,
-        )
+        let shard = context.routes.get_view().find_shard(account)?;
+        let prefers_leader = (shards.find_entry(shard, account))
+            .is_some_and(|entry| search.accepts_entry(entry))
+            && context.routes.get_outage_start(shard.get_group()).is_none();
+        (!prefers_leader).then(|| shards.find_hint(shard, account))?
     };
     match matches!(step, Step::Peek).then(find_pointer).flatten() {
         Some(pointer) => {

@@ -3,10 +3,12 @@
 //! Invariant: a lookup ends on a linearizable read. It follows pointers only toward greater
 //! versions, and asks the registry again when they end. An account is in transit only if the
 //! receiver has not applied its parcel, and absent only if the registry has no entry, or has the same
-//! grant before and after its holder denied the account.
+//! grant before and after its holder denied the account. Only the search for a message's account may end
+//! on an outdated read, because the region that it names forwards or returns the message.
 
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountPointer, AccountTrace, CutMarker, RegionId,
+    AccountId, AccountLookup, AccountPointer, AccountTrace, CutMarker, MissingAccount, RegionId,
+    SearchPurpose,
 };
 
 use crate::message::{
@@ -33,6 +35,8 @@ pub(super) enum Step {
 
 pub(super) enum SearchResult {
     Found(AccountLocation),
+    /// The registry has this pointer, and knows of no closure.
+    Registered(AccountPointer),
     Absent,
     Granted(Grant, u64, CutMarker),
     /// The entry leads to a region that does not know the account. A lossy recovery causes that, a
@@ -46,6 +50,9 @@ pub(super) struct Search {
     /// The region that creates the account if it is absent.
     claimant: Option<Claimant>,
     includes_contents: bool,
+    purpose: SearchPurpose,
+    /// The region that lacks the account and asks for it, if any.
+    origin: Option<RegionId>,
     /// The registry's entry, unless it is a grant that a forwarding record has shown to be used.
     entry: Option<RegistryEntry>,
     /// The parcel whose receiver is being asked, or its sender if the receiver lacks the border.
@@ -58,17 +65,43 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub fn new(account: AccountId, claimant: Option<Claimant>, includes_contents: bool) -> Self {
+    /// Returns a search that ends with the account's contents.
+    pub fn for_lookup(account: AccountId) -> Self {
         Self {
             account,
-            claimant,
-            includes_contents,
+            claimant: None,
+            includes_contents: true,
+            purpose: SearchPurpose::Operand,
+            origin: None,
             entry: None,
             parcel: None,
             has_reached_removed_region: false,
             registry_read_count: 0,
             is_speculative: false,
         }
+    }
+
+    /// Returns a search for the region of `claimant`, which lacks `account`.
+    pub fn for_resolution(account: AccountId, missing: MissingAccount, claimant: Claimant) -> Self {
+        Self {
+            claimant: missing.needs_claim.then_some(claimant),
+            includes_contents: false,
+            purpose: match missing.needs_claim {
+                true => SearchPurpose::Operand,
+                false => missing.purpose,
+            },
+            origin: Some(claimant.region),
+            ..Self::for_lookup(account)
+        }
+    }
+
+    /// Returns whether the search may end at `entry`, if the shard's leader has it. A grant may be unused.
+    pub fn accepts_entry(&self, entry: RegistryEntry) -> bool {
+        self.purpose == SearchPurpose::Recipient
+            && self.entry.is_none()
+            && entry.grant.is_none()
+            && entry.pointer.is_ordered()
+            && Some(entry.pointer.region) != self.origin
     }
 
     pub fn query_registry(&mut self) -> Step {
@@ -95,6 +128,7 @@ impl Search {
             revoked_grant: None,
             is_urgent: self.claimant.is_some_and(|claimant| claimant.is_urgent),
             includes_contents: self.includes_contents,
+            accepts_outdated_presence: self.purpose != SearchPurpose::Operand,
         }
     }
 
@@ -153,8 +187,10 @@ impl Search {
         if self.registry_read_count > MAX_REGISTRY_READ_COUNT {
             return Step::Finish(SearchResult::Failed);
         }
+        let is_accepted = self.accepts_entry(entry);
         let is_unchanged = self.entry.replace(entry) == Some(entry);
         match entry.grant {
+            None if is_accepted => Step::Finish(SearchResult::Registered(entry.pointer)),
             Some(_) if is_unchanged => Step::Finish(SearchResult::Absent),
             None if is_unchanged => Step::Finish(SearchResult::Dangling(entry)),
             Some(id) => {

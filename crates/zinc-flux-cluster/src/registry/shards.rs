@@ -19,7 +19,9 @@ use super::state::{ShardCommand, ShardState};
 use crate::admission::RequestStep;
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::message::{RequestId, RequestResult, ShardId, ShardRequest, ShardStatus};
+use crate::message::{
+    RegistryEntry, RequestId, RequestResult, ShardAnswer, ShardId, ShardRequest, ShardStatus,
+};
 use crate::request::ReplyTo;
 
 /// The entries that count as one step of a slice.
@@ -200,6 +202,14 @@ impl ShardHost {
     /// Returns where a search for `account` may start, if this node has a replica of its `shard`.
     pub(super) fn find_hint(&self, shard: ShardId, account: AccountId) -> Option<AccountPointer> {
         self.replicas.get(&shard)?.state.find_hint(account)
+    }
+
+    /// Returns the entry of `account`, if this node's replica of its `shard` has one. It may be outdated.
+    pub(super) fn find_entry(&self, shard: ShardId, account: AccountId) -> Option<RegistryEntry> {
+        match self.replicas.get(&shard)?.state.find_account(account) {
+            ShardAnswer::Entry(entry) => Some(entry),
+            _ => None,
+        }
     }
 
     pub(crate) fn handle_request(

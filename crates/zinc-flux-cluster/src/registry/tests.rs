@@ -56,7 +56,7 @@ fn claim_account(state: &mut ShardState, account: AccountId) -> Option<Vec<Shard
 
 /// Runs a search whose path ends as in `end_path`, applies its repair, and then claims the ID.
 fn claim_after_repair(version: u64, end_path: fn(&mut Search) -> Step) -> Option<Vec<ShardAnswer>> {
-    let (mut state, mut search) = (build_shard(version), Search::new(ACCOUNT, None, true));
+    let (mut state, mut search) = (build_shard(version), Search::for_lookup(ACCOUNT));
     search.handle_answer(ShardId(0), state.find_account(ACCOUNT));
     end_path(&mut search);
     let step = search.handle_answer(ShardId(0), state.find_account(ACCOUNT));

@@ -69,7 +69,7 @@ impl TestCluster {
         result.map(to_refusal)
     }
 
-    fn execute_operations(&mut self, region: u32, operations: &[Operation]) -> Outcome {
+    pub fn execute_operations(&mut self, region: u32, operations: &[Operation]) -> Outcome {
         let id = self.submit_operations(region, 0, operations);
         self.wait_for_outcome(id)
     }

@@ -6,6 +6,7 @@ mod lost_offers;
 mod merges;
 mod offer_ids;
 mod outdated_clocks;
+mod registered_recipients;
 
 use std::time::Duration;
 
@@ -292,14 +293,15 @@ fn a_transfer_follows_its_account_and_waits_when_it_is_ahead() {
     cluster.apply_command(8, [build_carry(BUYER, 3)]);
     cluster.wait_for_holdings([95, 105], SELLER);
 
-    cluster.delay_packets(3, 7, 150);
-    cluster.apply_command(3, [build_carry(BUYER, 7)]);
+    let mut cluster = start_market();
+    cluster.delay_packets(8, 3, 150);
+    cluster.apply_command(8, [build_carry(BUYER, 3)]);
     cluster.apply_command(0, [build_transfer(5, &[])]);
     cluster.run_for(Duration::from_millis(10));
-    assert_eq!(cluster.get_state(7).build_cut_report().held_totals, [5]);
-    cluster.wait_for_holdings([90, 110], SELLER);
+    assert_eq!(cluster.get_state(3).build_cut_report().held_totals, [5]);
+    cluster.wait_for_holdings([95, 105], SELLER);
     assert_eq!(
-        cluster.list_notices(7),
+        cluster.list_notices(3),
         [NoticeKind::AccountArrived, NoticeKind::TransferArrived]
     );
 }

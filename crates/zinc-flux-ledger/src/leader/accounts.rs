@@ -18,9 +18,22 @@ use crate::{
     RegionId, RegionState,
 };
 
+/// Why a region searches for an account, in order of the increasing precision that the result needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SearchPurpose {
+    /// Commands only transfer or offer to it. Any region on its path forwards their messages.
+    Recipient,
+    /// The region holds messages for it, which must move toward its present region.
+    Addressee,
+    /// A command's result names its region, or depends on its absence.
+    Operand,
+}
+
 /// An account that a command names, and that the region neither holds nor has claimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissingAccount {
+    /// The most demanding use of the result.
+    pub purpose: SearchPurpose,
     /// Whether a command would create the account.
     pub needs_claim: bool,
     /// The region's forwarding record. It is obsolete if the registry grants the ID.
@@ -29,7 +42,31 @@ pub struct MissingAccount {
     pub region_hint: Option<RegionId>,
 }
 
+impl MissingAccount {
+    /// Makes the search also serve `other`, which describes the same account.
+    pub(super) fn merge_demands(&mut self, other: Self) {
+        self.needs_claim |= other.needs_claim;
+        self.purpose = self.purpose.max(other.purpose);
+    }
+}
+
 impl Operation {
+    fn find_recipient(&self) -> Option<AccountId> {
+        match *self {
+            Self::Transfer {
+                account,
+                to_account,
+                ..
+            }
+            | Self::Offer {
+                account,
+                to_account,
+                ..
+            } => (to_account != account).then_some(to_account),
+            _ => None,
+        }
+    }
+
     /// Iterates over the accounts that the operation names, each with whether it would be created.
     fn list_accounts(&self) -> impl DoubleEndedIterator<Item = (AccountId, bool)> + Clone {
         let select_account = |location| match location {
@@ -146,6 +183,7 @@ impl RegionLeader {
             None => self.registry_facts.claims.contains_key(&account),
         };
         (!is_known).then_some(MissingAccount {
+            purpose: SearchPurpose::Operand,
             needs_claim: is_created,
             departure: departure.copied(),
             region_hint: None,
@@ -155,6 +193,7 @@ impl RegionLeader {
     /// Returns where the search for the addressee of a held message starts.
     pub fn describe_recipient(&self, account: AccountId) -> MissingAccount {
         MissingAccount {
+            purpose: SearchPurpose::Addressee,
             needs_claim: false,
             departure: self.logged.accounts.departures.get(&account).copied(),
             region_hint: None,
@@ -179,20 +218,27 @@ impl RegionLeader {
         command: &Command,
         accounts: &mut BTreeMap<AccountId, MissingAccount>,
     ) -> bool {
-        let named_accounts = command.operations.iter().flat_map(Operation::list_accounts);
         if self.logged.holds_accounts(command)
             || command.validate().is_err()
             || !self.logged.is_new_key(command.key)
         {
             return false;
         }
-        named_accounts.fold(false, |lacks_account, (account, _)| {
-            let missing = self.find_missing_account(account, command.creates_account(account));
-            if let Some(missing) = missing {
-                accounts.entry(account).or_insert(missing).needs_claim |= missing.needs_claim;
+        let mut lacks_account = false;
+        for operation in &command.operations {
+            for (account, _) in operation.list_accounts() {
+                let is_created = command.creates_account(account);
+                let Some(mut missing) = self.find_missing_account(account, is_created) else {
+                    continue;
+                };
+                if operation.find_recipient() == Some(account) {
+                    missing.purpose = SearchPurpose::Recipient;
+                }
+                (accounts.entry(account).or_insert(missing)).merge_demands(missing);
+                lacks_account = true;
             }
-            lacks_account || missing.is_some()
-        })
+        }
+        lacks_account
     }
 
     /// Lets a command create `account`. The caller must hold the registry's only grant for it.

@@ -23,7 +23,7 @@ mod topology;
 mod trade_tests;
 mod world_view;
 
-pub use accounts::MissingAccount;
+pub use accounts::{MissingAccount, SearchPurpose};
 use bytes::Bytes;
 use open_record::OpenRecord;
 use tick_searches::TickSearches;

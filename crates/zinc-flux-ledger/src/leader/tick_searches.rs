@@ -15,8 +15,8 @@ const LOCATION_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct TickSearches {
-    /// The misses whose search has not begun, each with whether its command creates the account.
-    misses: BTreeMap<(AccountId, CommandKey), bool>,
+    /// The misses whose search has not begun.
+    misses: BTreeMap<(AccountId, CommandKey), MissingAccount>,
     /// By account, the commands that its running search serves.
     pending_keys: BTreeMap<AccountId, BTreeSet<CommandKey>>,
     /// By command and account, the account's region, or `None` if it does not exist.
@@ -47,7 +47,7 @@ impl RegionLeader {
             if !searches.locations.contains_key(&(key, account))
                 && !(searches.pending_keys.get(&account)).is_some_and(|keys| keys.contains(&key))
             {
-                searches.misses.insert((account, key), missing.needs_claim);
+                searches.misses.insert((account, key), missing);
             }
         }
     }
@@ -68,9 +68,10 @@ impl RegionLeader {
             })
             .collect();
         let mut accounts = BTreeMap::new();
-        for ((account, key), needs_claim) in misses {
-            if let Some(missing) = self.find_missing_account(account, needs_claim) {
-                accounts.entry(account).or_insert(missing).needs_claim |= needs_claim;
+        for ((account, key), miss) in misses {
+            if let Some(mut missing) = self.find_missing_account(account, miss.needs_claim) {
+                missing.purpose = miss.purpose;
+                (accounts.entry(account).or_insert(missing)).merge_demands(missing);
                 (self.tick_searches.pending_keys.entry(account).or_default()).insert(key);
             }
         }

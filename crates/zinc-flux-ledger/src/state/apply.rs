@@ -38,6 +38,8 @@ pub struct AppliedRecord {
     pub marker: Option<CutMarker>,
     /// The accounts that arrived, in order.
     pub arrivals: Vec<Arrival>,
+    /// The accounts that were closed, in order.
+    pub closed_accounts: Vec<AccountId>,
     /// The account, the kind and the feed's sequence number of each notice about a transfer or an offer.
     pub notices: Vec<(AccountId, NoticeKind, u64)>,
     /// The borders whose state was set, in order.

@@ -215,6 +215,12 @@ impl Deliveries {
         self.outbox.keys().copied()
     }
 
+    /// Iterates over the streams, each with the sequence number of its last delivery.
+    pub fn list_stream_ends(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        (self.outbox.iter())
+            .filter_map(|(&stream, queue)| Some((stream, queue.deliveries.back()?.id.sequence)))
+    }
+
     /// Iterates over the unacknowledged deliveries of `stream`, oldest first.
     pub fn list_queue(&self, stream: StreamId) -> impl DoubleEndedIterator<Item = &Delivery> {
         (self.outbox.get(&stream).into_iter()).flat_map(|queue| &queue.deliveries)

@@ -105,6 +105,16 @@ impl RegionState {
         self.deliveries.list_streams()
     }
 
+    /// Iterates over those streams in ascending order, each with the sequence number of its last delivery.
+    pub fn list_delivery_stream_ends(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        self.deliveries.list_stream_ends()
+    }
+
+    /// Returns whether `stream` has unacknowledged deliveries.
+    pub fn has_deliveries(&self, stream: StreamId) -> bool {
+        self.deliveries.count_pending(stream) > 0
+    }
+
     /// Returns what an heir needs to recognize the deliveries that this region has applied.
     pub fn get_history_receipts(&self) -> &HistoryReceipts {
         self.deliveries.get_history_receipts()

@@ -158,6 +158,7 @@ impl RegionState {
                         });
                     }
                 }
+                &Effect::CloseAccount(account) => summary.closed_accounts.push(account),
                 Effect::ReceivePayments(run) => {
                     summary.notices.extend(run.list_notices(self.command_count))
                 }

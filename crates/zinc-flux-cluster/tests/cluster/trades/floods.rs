@@ -103,12 +103,12 @@ fn a_payer_that_closes_or_leaves_during_the_search_gets_a_final_refusal() {
             Refusal::AccountMoved { account, to_region },
         ),
     ] {
-        let mut cluster = start_with_recipients(1);
+        let mut cluster = start_with_recipients(16);
         cluster.apply_command(0, [build_put(account, "sword", 1)]);
-        cluster.delay_packets(8, 0, 100);
+        (3..6).for_each(|node| cluster.delay_packets(node, 0, 100));
         let transfer = Operation::Transfer {
             account,
-            to_account: AccountId(FIRST_RECIPIENT),
+            to_account: (list_shard_accounts(1).find(|id| id.0 >= FIRST_RECIPIENT)).unwrap(),
             assets: select_assets(0, &["sword"]),
         };
         let request = RegionRequest::ExecuteCommands(vec![cluster.build_command(1, transfer)]);
