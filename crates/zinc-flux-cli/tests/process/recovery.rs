@@ -6,7 +6,9 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Cluster, FAST_REGION, list_elements, wait_until};
+use crate::harness::{
+    Cluster, FAST_REGION, SLOW_REGION, build_carry, build_source, list_elements, wait_until,
+};
 use crate::players::Players;
 
 pub fn copy_directory(source: &Path, destination: &Path) {
@@ -120,6 +122,58 @@ fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_machine() {
     players.wait_for_progress();
     cluster.restart_nodes(&[0]);
     players.stop_and_verify(&mut cluster);
+}
+
+/// Moves `FAST_REGION` to the three of six nodes that hold neither the directory nor another
+/// region, and returns them.
+fn isolate_fast_region(cluster: &Cluster) -> Vec<usize> {
+    let status = cluster.workspace.run_json_command("status");
+    let is_directory_node =
+        |node: &usize| list_elements(&status["directory"]["replicas"]).contains(&json!(node));
+    let (other_nodes, fast_nodes): (Vec<_>, Vec<_>) = (0..6).partition(is_directory_node);
+    for region in 0..9 {
+        let nodes = if region == FAST_REGION {
+            &fast_nodes
+        } else {
+            &other_nodes
+        };
+        let command = format!(
+            "region move {region} {} {} {}",
+            nodes[0], nodes[1], nodes[2]
+        );
+        cluster.workspace.run_command(&command);
+    }
+    fast_nodes
+}
+
+#[test]
+fn audit_exits_with_3_without_a_region_and_with_1_after_a_rollback_of_all_its_replicas() {
+    let mut cluster = Cluster::start("world.toml --nodes 6");
+    let api = cluster.connect_api();
+    let nodes = isolate_fast_region(&cluster);
+    api.apply_command(FAST_REGION, json!([build_source(42, "gold", 5, "quest")]));
+    cluster.stop_nodes(&nodes, Signal::KILL);
+    let workspace = &cluster.workspace;
+    workspace.assert_failure("audit --export incomplete.jsonl", 3, "incomplete");
+    assert!(!workspace.get_path("incomplete.jsonl").exists());
+
+    let disks = Vec::from_iter(nodes.iter().map(|&node| {
+        let old_disk = workspace.get_path(&format!("old-disk-{node}"));
+        (cluster.get_data_directory(node), old_disk)
+    }));
+    (disks.iter()).for_each(|(disk, old_disk)| copy_directory(disk, old_disk));
+    cluster.restart_nodes(&nodes);
+    api.apply_command(FAST_REGION, json!([build_carry(42, SLOW_REGION)]));
+    wait_until("the account arrives", || {
+        api.get_balance(SLOW_REGION, 42, "gold") == Some(5)
+    });
+    cluster.stop_nodes(&nodes, Signal::KILL);
+    (disks.iter()).for_each(|(disk, old_disk)| copy_directory(old_disk, disk));
+    cluster.restart_nodes(&nodes);
+    wait_until("an audit completes", || {
+        cluster.workspace.try_command("audit").status.code() != Some(3)
+    });
+    cluster.workspace.assert_failure("audit", 1, "violation");
 }
 
 #[test]

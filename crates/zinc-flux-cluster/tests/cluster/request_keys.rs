@@ -13,7 +13,7 @@ use zinc_flux_ledger::{CommandKey, RegionId, TickRate};
 
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, REGION_1, expect_variant};
-use crate::release::operator::swap_nodes;
+use crate::release::operator::{release_group, swap_nodes};
 
 fn create_key(cluster: &TestCluster) -> CommandKey {
     CommandKey::new(cluster.get_now().unix.as_millis() as u64, 1)
@@ -231,6 +231,30 @@ fn conditional_recovery_does_not_apply_to_a_later_outage() {
     cluster.wait_for_full_replication(0, 30);
     swap_nodes(&mut cluster, &[1, 2], &[1]);
     assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
+}
+
+#[test]
+fn conditional_recovery_of_a_region_does_not_apply_to_a_later_outage() {
+    let mut cluster = TestCluster::with_world(3, 1, 20.0);
+    let group = GroupId(REGION_0.0);
+    let block_region = |cluster: &mut TestCluster| {
+        swap_nodes(cluster, &[1, 2], &[1]);
+        release_group(cluster, 0, GroupId::DIRECTORY).unwrap();
+        cluster.run_for(Duration::from_secs(2));
+    };
+    block_region(&mut cluster);
+    let is_dry_run = false;
+    let recovery = Request::Control(ControlRequest::ReleaseGroup { group, is_dry_run });
+    let abandoned_request = bind_to_revision(&mut cluster, recovery.clone());
+    cluster.start_node(2);
+    cluster.wait_for_full_replication(0, 30);
+    block_region(&mut cluster);
+    assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
+    // The region is still blocked, so the request for its current revision releases it.
+    let request = bind_to_revision(&mut cluster, recovery);
+    let response = cluster.execute_request(0, request).unwrap();
+    assert_eq!(find_revision(response), None);
+    cluster.wait_for_leader(REGION_0);
 }
 
 #[test]

@@ -50,6 +50,12 @@ struct Totals {
     demotion_count: u64,
 }
 
+impl Totals {
+    fn count_remedies(&self) -> u64 {
+        self.remedy_counts.iter().sum()
+    }
+}
+
 struct Outcome {
     remedy: Option<Remedy>,
     outage_ms: u64,
@@ -229,11 +235,31 @@ fn build_policy(disconnection_ms: u64, silence_ms: u64) -> Policy {
     })
 }
 
+/// Returns the totals without demotion and with `delays`. It also runs the extreme delays, under
+/// which every remedy must be lossless as well.
+fn compare_with_no_demotion(node_count: u32, delays: DemotionDelays) -> [Totals; 2] {
+    let policies = [
+        None,
+        Some(delays),
+        build_policy(0, 0),
+        build_policy(250, u64::MAX),
+    ];
+    let [without_demotion, with_demotion, ..] = compare_policies(node_count, policies);
+    [without_demotion, with_demotion]
+}
+
 #[test]
 fn demotion_needs_an_operator_less_often_without_a_spare_machine() {
-    let totals = compare_policies(3, [None, Some(DemotionDelays::WITHOUT_SPARE)]);
-    let [without_count, with_count] = totals.map(|totals| totals.remedy_counts.iter().sum::<u64>());
-    assert!(with_count < without_count);
+    let [without_demotion, totals] = compare_with_no_demotion(3, DemotionDelays::WITHOUT_SPARE);
+    assert!(totals.count_remedies() < without_demotion.count_remedies());
+}
+
+/// The counts are 42 and 48 in 600 schedules, so the default 40 cannot tell them apart.
+#[test]
+fn demotion_shortens_outages_and_needs_an_operator_no_more_often_with_one_spare_machine() {
+    let [without_demotion, totals] = compare_with_no_demotion(4, DemotionDelays::WITH_SPARE);
+    assert!(totals.count_remedies() <= without_demotion.count_remedies());
+    assert!(totals.outage_ms < without_demotion.outage_ms);
 }
 
 #[test]
@@ -245,8 +271,9 @@ fn silence_and_one_lost_machine_need_no_operator_with_spare_machines() {
         build_policy(5000, 5000),
         build_policy(0, 5000),
     ];
-    let [totals, ..] = compare_policies(6, policies);
+    let [totals, without_demotion, ..] = compare_policies(6, policies);
     assert_eq!(totals.silence_count, 0);
+    assert!(totals.count_remedies() <= without_demotion.count_remedies());
 }
 
 /// Until the second fault, no node can tell the two schedules apart, so no delay serves both.

@@ -89,6 +89,18 @@ fn connect_host(storage: &Storage) -> (Node, Arc<AtomicU64>) {
     (host, read_count)
 }
 
+/// Asserts that the snapshot of `host`'s takeover has held no account state. It does hold the values
+/// that `read_round_count` rounds have read, with their idempotency keys.
+#[track_caller]
+fn check_takeover_bytes(host: &Node, read_round_count: u64) {
+    let state_bytes = ACCOUNT_COUNT * STATE_BYTES as u64;
+    let byte_count = host.get_io_metrics().received_byte_count;
+    assert!(
+        byte_count < read_round_count * state_bytes + state_bytes / 4,
+        "{byte_count} bytes"
+    );
+}
+
 #[test]
 fn a_host_reads_idle_states_from_storage_across_failovers_and_stays_within_its_budget() {
     let mut storage = Storage::start();
@@ -98,15 +110,10 @@ fn a_host_reads_idle_states_from_storage_across_failovers_and_stays_within_its_b
     run_round(&first_host, 0);
     wait_for_read(&read_count);
 
-    // This takeover precedes every `Get`, whose values a snapshot includes with the idempotency keys.
     let (host, read_count) = connect_host(&storage);
     drop(first_host);
     wait_for_read(&read_count);
-    let byte_count = host.get_io_metrics().received_byte_count;
-    assert!(
-        byte_count < ACCOUNT_COUNT * STATE_BYTES as u64 / 4,
-        "{byte_count} bytes"
-    );
+    check_takeover_bytes(&host, 0);
     run_round(&host, 1);
 
     let is_leader = |node: &Node| {
@@ -126,6 +133,7 @@ fn a_host_reads_idle_states_from_storage_across_failovers_and_stays_within_its_b
     let (successor, read_count) = connect_host(&storage);
     drop(host);
     wait_for_read(&read_count);
+    check_takeover_bytes(&successor, 2);
     run_round(&successor, 3);
     check_conservation(&successor);
 }

@@ -8,6 +8,7 @@ mod driver;
 mod histories;
 mod model;
 mod regions;
+mod successors;
 mod topology;
 
 use std::ops::Range;

@@ -78,7 +78,7 @@ fn replacement_is_refused_behind_a_removal_that_waits_for_its_region() {
     // The heir of the waiting removal, its neighbor, and a region in a change behind it.
     for heir in [sender_heir, REGION_0, REGION_1] {
         let mut cluster = start_world_with_small_heir(0);
-        let regions = [sender, sender_heir, other_heir].map(build_region);
+        let regions = [sender, sender_heir].map(build_region);
         cluster.apply_change(build_addition(regions.into(), &[[sender, REGION_0]]));
         begin_blocked_removal(&mut cluster);
         cluster.execute_operation(sender, mine_ore(5));
@@ -94,12 +94,16 @@ fn replacement_is_refused_behind_a_removal_that_waits_for_its_region() {
 
         let request = cluster.build_change_request(build_removal(DUNGEON, heir));
         let error = cluster.expect_refusal(0, request);
-        let expected_text = format!("topology change {}", versions[0]);
+        let expected_text = format!(
+            "topology change {}, which may wait for region {DUNGEON}; choose another heir, such as a new region without borders",
+            versions[0]
+        );
         assert!(
             matches!(&error, ControlError::Conflict(message) if message.contains(&expected_text)),
             "{error}"
         );
         cluster.run_for(Duration::from_secs(1));
+        cluster.apply_change(build_addition(vec![build_region(other_heir)], &[]));
         cluster.apply_change(build_removal(DUNGEON, other_heir));
         cluster.wait_for_version(versions[1]);
         cluster.wait_until(1, |cluster| cluster.locate_player() == (other_heir, 5));
