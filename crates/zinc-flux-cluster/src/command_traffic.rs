@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use zinc_flux_replication::NodeId;
 
-use crate::message::RequestId;
+use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestId};
+use crate::rate_limiter::{RateLimit, RateLimiter};
 
 /// Identifies a request by its origin.
 type Key = (NodeId, RequestId);
@@ -30,8 +31,35 @@ const MIDPOINT_DELAY: Duration = Duration::from_micros(300);
 
 /// A node whose slow regions keep exchanging parcels commits those once per this interval.
 const PARCEL_INTERVAL: Duration = Duration::from_millis(5);
-/// It may be ahead of that rate by this much, so that occasional parcels never wait.
-const MAX_PARCEL_LEAD: Duration = Duration::from_millis(100);
+/// The same for payments that arrive, for which no command waits.
+pub(crate) const PAYMENT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A delivery of more payments is worth a sync of its own.
+const MAX_PACED_PAYMENT_COUNT: usize = 16;
+
+/// Returns whether a slow region may delay `request` by up to [`PAYMENT_INTERVAL`].
+pub(crate) fn has_only_few_payments(request: &AnyRegionRequest) -> bool {
+    matches!(request, AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch))
+        if batch.count_payments().is_some_and(|count| count <= MAX_PACED_PAYMENT_COUNT))
+}
+
+/// The contents of the records that a node commits together while they keep coming.
+#[derive(Clone, Copy)]
+pub(crate) enum PacedContents {
+    Parcels,
+    Payments,
+}
+
+impl PacedContents {
+    fn get_limit(self) -> RateLimit {
+        let interval = match self {
+            Self::Parcels => PARCEL_INTERVAL,
+            Self::Payments => PAYMENT_INTERVAL,
+        };
+        let max_lead = 20 * interval;
+        RateLimit { interval, max_lead }
+    }
+}
 
 /// The latest frame of a node's fast regions.
 #[derive(Clone, Copy, Debug)]
@@ -50,9 +78,8 @@ pub(crate) struct CommandTraffic {
     overlap_count: usize,
     busy_end: Duration,
     frame: Option<CommandFrame>,
-    /// When parcels last committed, and when they would have at exactly one commit per interval.
-    parcel_time: Duration,
-    paced_parcel_time: Duration,
+    /// By [`PacedContents`], when such records last committed, and their rate.
+    paced_commits: [(Duration, RateLimiter); 2],
     wake_time: Duration,
 }
 
@@ -113,16 +140,16 @@ impl CommandTraffic {
         (self.get_frame(now)).is_some_and(|frame| now + frame.period / 3 < frame.midpoint)
     }
 
-    /// Returns until when a record with only parcels waits. With `None`, it counts as committed now.
-    pub fn pace_parcels(&mut self, now: Duration) -> Option<Duration> {
-        if now != self.parcel_time {
-            let earliest_time = self.paced_parcel_time.saturating_sub(MAX_PARCEL_LEAD);
-            if now < earliest_time {
-                self.request_wake(now, earliest_time);
-                return Some(earliest_time);
+    /// Returns until when a slow region's record with only `contents` waits. With `None`, it counts as
+    /// committed now.
+    pub fn pace_record(&mut self, now: Duration, contents: PacedContents) -> Option<Duration> {
+        let (commit_time, limiter) = &mut self.paced_commits[contents as usize];
+        if now != *commit_time {
+            if let Err(time) = limiter.admit_event(now, contents.get_limit()) {
+                self.request_wake(now, time);
+                return Some(time);
             }
-            self.parcel_time = now;
-            self.paced_parcel_time = self.paced_parcel_time.max(now) + PARCEL_INTERVAL;
+            *commit_time = now;
         }
         None
     }
@@ -154,8 +181,8 @@ mod tests {
             .step_by(interval_ms)
             .map(Duration::from_millis);
         let commits = times.filter(|&now| {
-            let deadline = traffic.pace_parcels(now);
-            assert_eq!(traffic.pace_parcels(now), deadline);
+            let deadline = traffic.pace_record(now, PacedContents::Parcels);
+            assert_eq!(traffic.pace_record(now, PacedContents::Parcels), deadline);
             assert!(deadline.is_none_or(|time| time <= now + PARCEL_INTERVAL));
             deadline.is_none()
         });

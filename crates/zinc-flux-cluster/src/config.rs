@@ -170,6 +170,9 @@ pub struct Tuning {
     /// The largest cluster in which any two nodes connect directly. In a larger one, nodes that share
     /// no group or border reach each other through relays. `journal/relay.md` has the trade-off.
     pub max_full_mesh_node_count: u32,
+    /// In a larger cluster, the most peers that a node reaches directly because it searches for accounts
+    /// there or delivers to them, or they do so here. `journal/world-wide-commands.md` has the trade-off.
+    pub max_trade_connection_count: u32,
     /// The memory for decoded accounts that are not in use. Beyond half of it, idle ones are evicted, and
     /// their state goes to the disk. `journal/account-pages.md` has the trade-off.
     pub account_cache_bytes: u64,
@@ -208,6 +211,7 @@ impl Default for Tuning {
             max_fast_region_count: 12,
             location_report_interval_ms: 20_000,
             max_full_mesh_node_count: 64,
+            max_trade_connection_count: 1024,
             account_cache_bytes: 256 << 20,
         }
     }

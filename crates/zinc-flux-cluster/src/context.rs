@@ -124,6 +124,15 @@ impl Context {
             .send_message(outbox, self.now.monotonic, key, channel as u8, encode);
     }
 
+    /// Counts a search or a delivery for the leader of `group`, toward a direct connection to it.
+    pub(crate) fn count_trade_request(&mut self, group: GroupId) {
+        if let Some(peer) = self.routes.get_target(group) {
+            let key = (peer, self.get_path_kind(peer, Channel::Request));
+            let outbox = self.replication.get_outbox_mut();
+            (self.relay).count_trade_request(outbox, self.now.monotonic, key);
+        }
+    }
+
     /// Records that `peer` has not answered on `channel` in time, which a cut path may explain.
     pub(crate) fn check_path(&mut self, peer: NodeId, channel: Channel) {
         let key = (peer, self.get_path_kind(peer, channel));

@@ -24,6 +24,7 @@ mod local_regions;
 mod message;
 mod metrics;
 mod node;
+mod rate_limiter;
 mod region;
 mod registry;
 mod relay;

@@ -22,6 +22,8 @@ pub(crate) struct DescriptorBudget {
     pub http_connection_count: u32,
     /// Accepted peer connections that have not presented a node's certificate.
     pub handshake_count: usize,
+    /// Peer connections that only spare transfers the relays.
+    pub trade_connection_count: u32,
 }
 
 impl DescriptorBudget {
@@ -34,6 +36,7 @@ impl DescriptorBudget {
         Ok(Self {
             http_connection_count: u32::try_from(limit / 2).unwrap_or(u32::MAX),
             handshake_count: (limit / 8).min(MAX_HANDSHAKE_COUNT) as usize,
+            trade_connection_count: u32::try_from(limit / 8).unwrap_or(u32::MAX),
         })
     }
 }

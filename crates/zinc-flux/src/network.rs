@@ -49,6 +49,7 @@ struct Mailbox {
     /// The access version that lists `removed_nodes`, until the transport has them.
     removal_version: Option<LogId>,
     frame_poll_interval: Duration,
+    shortcut_count: usize,
     /// The time of the core's latest run.
     processed_time: Duration,
     core_deadline: Option<Duration>,
@@ -207,6 +208,7 @@ impl Network {
             mailbox.removal_version = Some(core.get_cluster_view().get_access_version());
         }
         mailbox.frame_poll_interval = core.get_frame_poll_interval();
+        mailbox.shortcut_count = core.count_shortcuts();
     }
 
     pub fn has_packets(&self) -> bool {
@@ -246,6 +248,7 @@ impl Network {
             transport.send_packet(now, peer_id, packet);
         }
         transport.set_frame_poll_interval(mailbox.frame_poll_interval);
+        transport.shortcut_count = mailbox.shortcut_count;
         let removal_version = mailbox.removal_version.take();
         let removal = removal_version.map(|version| (mailbox.removed_nodes.clone(), version));
         drop(mailbox);

@@ -150,16 +150,17 @@ impl Node {
                 .join()
                 .unwrap_or_else(|panic| resume_unwind(panic))
         })?;
-        let core = NodeCore::new(
-            config.to_core_config(generate_seed()),
-            wal,
-            recovered,
-            clock.get_time(),
-        )
-        .map_err(|cause| StartError::Recovery {
-            data_dir: config.data_dir.clone(),
-            cause,
-        })?;
+        let mut core_config = config.to_core_config(generate_seed());
+        let trade_connection_count = &mut core_config.tuning.max_trade_connection_count;
+        *trade_connection_count =
+            (descriptor_budget.trade_connection_count).min(*trade_connection_count);
+        let core =
+            NodeCore::new(core_config, wal, recovered, clock.get_time()).map_err(|cause| {
+                StartError::Recovery {
+                    data_dir: config.data_dir.clone(),
+                    cause,
+                }
+            })?;
         check_seeds(&config, &core)?;
         let network = Network::new(clock, poller, transport, sessions);
         let core = Core::Node(core.into());

@@ -79,11 +79,7 @@ impl NodeCore {
             outbound_requests: OutboundRequests::new(&mut random, &config.admission),
             queue_credits: CreditTable::for_leaders(&config.admission),
             slices: SliceScheduler::new(&config.admission),
-            relay: Relay::new(
-                config.node_id,
-                config.tuning.max_full_mesh_node_count,
-                !config.seed,
-            ),
+            relay: Relay::new(config.node_id, &config.tuning, !config.seed),
             config,
             now,
             peer_clocks: Default::default(),
@@ -268,6 +264,12 @@ impl NodeCore {
     pub fn get_frame_poll_interval(&self) -> Duration {
         let latency = self.regions.commit_latency.get_upper_estimate();
         self.context.config.tuning.get_frame_poll_interval(latency)
+    }
+
+    /// Returns the number of peers that the node reaches directly because of steady traffic. A driver should
+    /// keep their connections open.
+    pub fn count_shortcuts(&self) -> usize {
+        self.context.relay.count_shortcuts()
     }
 
     /// Removes the seconds by which the host should postpone its frames. They may be negative.

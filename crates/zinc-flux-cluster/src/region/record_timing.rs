@@ -8,6 +8,7 @@ use std::time::Duration;
 use zinc_flux_ledger::{Command, Operation};
 
 use super::writer_context::{Urgency, WriterResources};
+use crate::command_traffic::{PacedContents, has_only_few_payments};
 use crate::config::CoreConfig;
 use crate::message::AnyRegionRequest;
 
@@ -25,6 +26,8 @@ pub(crate) struct OpenWrites {
     first_command_time: Option<Duration>,
     /// Whether it has carries, or input from a neighbor such as a parcel or its acknowledgement.
     pub has_parcels: bool,
+    /// Whether it has small deliveries of only transfers.
+    has_payments: bool,
     has_other_requests: bool,
 }
 
@@ -40,6 +43,10 @@ fn has_carry(command: &Command) -> bool {
 
 impl OpenWrites {
     pub fn record_request(&mut self, now: Duration, request: &AnyRegionRequest) {
+        if has_only_few_payments(request) {
+            self.has_payments = true;
+            return;
+        }
         let commands = request.get_commands();
         if !commands.is_empty() {
             self.first_command_time.get_or_insert(now);
@@ -51,6 +58,14 @@ impl OpenWrites {
         let has_only_carries = carries.count() == commands.len().max(1);
         self.has_parcels |= has_only_carries;
         self.has_other_requests |= !has_only_carries;
+    }
+
+    fn find_paced_contents(self) -> Option<PacedContents> {
+        match (self.has_other_requests, self.has_parcels, self.has_payments) {
+            (false, true, _) => Some(PacedContents::Parcels),
+            (false, false, true) => Some(PacedContents::Payments),
+            _ => None,
+        }
     }
 
     /// Decides on a record of `record_bytes`, in a region whose next tick is at `tick_time`.
@@ -69,10 +84,9 @@ impl OpenWrites {
         let deadline = if !traffic.is_busy(now) {
             // A region that has not ticked yet may be slow.
             let is_slow = is_distant || tick_time.is_none();
-            let is_paced = self.has_parcels && !self.has_other_requests && may_wait && is_slow;
-            (is_paced && resources.config.tuning.fold_commands)
-                .then(|| traffic.pace_parcels(now))
-                .flatten()
+            (self.find_paced_contents())
+                .filter(|_| may_wait && is_slow && resources.config.tuning.fold_commands)
+                .and_then(|contents| traffic.pace_record(now, contents))
         } else if is_distant && self.first_command_time.is_some() && traffic.is_frame_starting(now)
         {
             None

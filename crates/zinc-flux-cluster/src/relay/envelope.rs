@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{NodeId, Outbox};
 
 use super::overlay::Path;
+use super::shortcuts::ShortcutKind;
 use super::{PathKind, RELAY_CHANNEL};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +39,8 @@ pub(super) enum Content {
         destination: NodeId,
     },
     /// Asks the destination to use a direct connection instead of the overlay.
-    ShortcutRequest,
-    ShortcutGrant,
+    ShortcutRequest(ShortcutKind),
+    ShortcutGrant(ShortcutKind),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -21,7 +21,8 @@ use zinc_flux_replication::{NodeId, Outbox};
 use self::envelope::{Content, Envelope, ProbeSideEffect};
 use self::overlay::{Overlay, Path};
 use self::search::{Round, Searches};
-use self::shortcuts::Shortcuts;
+use self::shortcuts::{ShortcutKind, Shortcuts};
+use crate::config::Tuning;
 use crate::error::PacketError;
 
 /// The channel of a packet that carries envelopes.
@@ -66,20 +67,24 @@ pub(crate) struct Relay {
     is_member: bool,
     detours: FxHashMap<PathKey, (Path, DetourRole)>,
     searches: Searches,
-    shortcuts: Shortcuts,
+    /// By [`ShortcutKind`].
+    shortcuts: [Shortcuts; 2],
     random: fastrand::Rng,
     forwarded_message_count: u64,
 }
 
 impl Relay {
-    pub fn new(node: NodeId, max_full_mesh_node_count: u32, seed: u64) -> Self {
+    pub fn new(node: NodeId, tuning: &Tuning, seed: u64) -> Self {
         Self {
             node,
-            overlay: Overlay::new(max_full_mesh_node_count as usize),
+            overlay: Overlay::new(tuning.max_full_mesh_node_count as usize),
             is_member: false,
             detours: FxHashMap::default(),
             searches: Searches::default(),
-            shortcuts: Shortcuts::new(max_full_mesh_node_count as usize / 2),
+            shortcuts: [
+                Shortcuts::new(ShortcutKind::General, tuning.max_full_mesh_node_count / 2),
+                Shortcuts::new(ShortcutKind::Trade, tuning.max_trade_connection_count),
+            ],
             random: fastrand::Rng::with_seed(seed),
             forwarded_message_count: 0,
         }
@@ -93,6 +98,14 @@ impl Relay {
 
     pub fn get_forwarded_message_count(&self) -> u64 {
         self.forwarded_message_count
+    }
+
+    pub fn count_shortcuts(&self) -> usize {
+        self.shortcuts.iter().map(Shortcuts::count_leases).sum()
+    }
+
+    fn has_shortcut(&self, peer: NodeId) -> bool {
+        (self.shortcuts.iter()).any(|shortcuts| shortcuts.contains(peer))
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -115,7 +128,7 @@ impl Relay {
 
     fn find_default_path(&self, (peer, kind): PathKey) -> Path {
         match kind {
-            PathKind::Overlay if !self.shortcuts.contains(peer) => {
+            PathKind::Overlay if !self.has_shortcut(peer) => {
                 self.overlay.find_path(self.node, peer)
             }
             _ => Path::from_slice(&[self.node, peer]),
@@ -142,6 +155,37 @@ impl Relay {
         (default_path, !self.is_member && key.1 == PathKind::Overlay)
     }
 
+    /// Counts a search or a delivery that goes to `peer`, and asks for a shortcut if they recur.
+    pub fn count_trade_request(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        (peer, kind): PathKey,
+    ) {
+        if peer != self.node {
+            self.count_message(outbox, now, self.build_key(peer, kind), ShortcutKind::Trade);
+        }
+    }
+
+    fn count_message(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        key: PathKey,
+        kind: ShortcutKind,
+    ) {
+        if key.1 == PathKind::Overlay
+            && self.is_member
+            && self.shortcuts[kind as usize].count_message(now, key.0)
+        {
+            let (path, _) = self.select_path(outbox, now, key);
+            // An edge of the overlay needs no shortcut, unless it would count as an idle connection.
+            if path.len() > 2 || self.has_shortcut(key.0) || kind == ShortcutKind::Trade {
+                send_control(outbox, path, key.1, Content::ShortcutRequest(kind));
+            }
+        }
+    }
+
     /// Queues a message of `channel` for `peer`. `encode` appends the payload to a packet.
     pub fn send_message(
         &mut self,
@@ -152,12 +196,10 @@ impl Relay {
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let key @ (_, kind) = self.build_key(peer, kind);
-        let needs_shortcut =
-            kind == PathKind::Overlay && self.is_member && self.shortcuts.count_message(now, peer);
-        let (path, is_detour) = self.select_path(outbox, now, key);
-        if needs_shortcut && (path.len() > 2 || self.shortcuts.contains(peer)) {
-            send_control(outbox, path.clone(), kind, Content::ShortcutRequest);
+        if !self.shortcuts[ShortcutKind::Trade as usize].contains(peer) {
+            self.count_message(outbox, now, key, ShortcutKind::General);
         }
+        let (path, is_detour) = self.select_path(outbox, now, key);
         if path.len() == 2 && !is_detour {
             return outbox.push(peer, channel, encode);
         }
@@ -205,6 +247,7 @@ impl Relay {
     }
 
     pub fn run_timers(&mut self, outbox: &mut Outbox, now: Duration) {
+        (self.shortcuts.iter_mut()).for_each(|shortcuts| shortcuts.advance_window(now));
         while let Some(Round {
             key,
             tries_direct_path,
@@ -301,17 +344,19 @@ impl Relay {
                     .record_round_trip(now, now.saturating_sub(send_time));
                 self.handle_probe_reply(now, (source, kind), path);
             }
-            Content::ShortcutRequest => {
-                if self.shortcuts.accept_shortcut(now, source) {
+            Content::ShortcutRequest(shortcut_kind) => {
+                if self.shortcuts[shortcut_kind as usize].accept_shortcut(now, source) {
                     send_control(
                         outbox,
                         Path::from_slice(&[self.node, source]),
                         kind,
-                        Content::ShortcutGrant,
+                        Content::ShortcutGrant(shortcut_kind),
                     );
                 }
             }
-            Content::ShortcutGrant => _ = self.shortcuts.accept_shortcut(now, source),
+            Content::ShortcutGrant(kind) => {
+                _ = self.shortcuts[kind as usize].accept_shortcut(now, source)
+            }
             Content::Receipt { destination } => {
                 self.searches.record_receipt(now, (destination, kind))
             }
@@ -381,7 +426,11 @@ mod tests {
     fn check_return_path_repair(probed_kind: PathKind) {
         let (lost_node, client, server) = (NodeId(0), NodeId(1), NodeId(2));
         let mut nodes = Vec::from_iter((0..5).map(|node| {
-            let mut relay = Relay::new(NodeId(node), 4, 1);
+            let tuning = Tuning {
+                max_full_mesh_node_count: 4,
+                ..Tuning::default()
+            };
+            let mut relay = Relay::new(NodeId(node), &tuning, 1);
             relay.set_members((0..5).map(NodeId).collect(), Vec::new());
             (relay, Outbox::default())
         }));
@@ -392,7 +441,7 @@ mod tests {
         let mut now = Duration::ZERO;
         assert!(uses_lost_node(&mut nodes[2], now));
         let (relay, outbox) = &mut nodes[1];
-        assert!(relay.shortcuts.accept_shortcut(now, server));
+        assert!(relay.shortcuts[0].accept_shortcut(now, server));
         relay.check_path(outbox, now, (server, probed_kind));
         for sender in (1..5).cycle().take(1000) {
             now += Duration::from_millis(1);

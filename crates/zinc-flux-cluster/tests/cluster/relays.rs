@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, Request};
-use zinc_flux_ledger::Operation;
 use zinc_flux_ledger::audit::AuditVerdict;
+use zinc_flux_ledger::{AccountId, AssetSelection, Operation, RegionId};
 
-use crate::harness::TestCluster;
+use crate::harness::{ORE, TestCluster};
 use crate::operator::{build_plan, build_snapshots};
 use crate::player::{PLAYER, REGION_0, REGION_1, mine_ore};
 
@@ -144,4 +144,42 @@ fn steady_traffic_gets_a_limited_number_of_shortcuts_and_survives_their_cut() {
     // Six shortcuts beside the usual connections.
     let sender_count = cluster.nodes[leader as usize].senders.len();
     assert!(sender_count <= 20, "{sender_count}");
+}
+
+#[test]
+fn a_payer_reaches_its_shards_and_receivers_directly_although_each_gets_few_requests() {
+    let mut cluster = start_overlay_world();
+    let recipients = Vec::from_iter(
+        (30..60).map(|region| (RegionId(region), AccountId(1000 + u64::from(region)))),
+    );
+    for &(region, account) in &recipients {
+        assert_eq!(cluster.pay_account(region, account), Ok(None));
+    }
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    let payer = cluster.wait_for_leader(REGION_0);
+    let mut time_transfers = |()| {
+        let transfers = (0..).zip(&recipients).map(|(index, &(_, to_account))| {
+            let (account, assets) = (PLAYER, AssetSelection::from_amount(ORE, 0));
+            cluster.build_command(
+                index,
+                Operation::Transfer {
+                    account,
+                    to_account,
+                    assets,
+                },
+            )
+        });
+        let request = RegionRequest::ExecuteCommands(transfers.collect());
+        let start_time = cluster.time;
+        (cluster.execute_request(payer, Request::Region(REGION_0, request))).unwrap();
+        let duration_ms = (cluster.time - start_time).as_millis();
+        cluster.run_for(Duration::from_secs(3));
+        duration_ms
+    };
+    // Each hop takes 1 ms. The commit, the shards and the recipients' regions take a round trip each.
+    let durations_ms = [(); 6].map(&mut time_transfers);
+    assert!(
+        durations_ms[0] >= 12 && durations_ms[5] <= 8,
+        "{durations_ms:?}"
+    );
 }

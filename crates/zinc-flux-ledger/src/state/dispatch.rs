@@ -66,6 +66,13 @@ impl DeliveryBatch {
         (self.deliveries.last()).map_or(0, |delivery| delivery.id.sequence)
     }
 
+    /// Returns the number of deliveries, if all are transfers without entries.
+    pub fn count_payments(&self) -> Option<usize> {
+        (self.deliveries.iter())
+            .all(|delivery| delivery.payload.as_payment().is_some())
+            .then_some(self.deliveries.len())
+    }
+
     /// Returns the receiver's work, in units of one transfer without entries.
     pub fn estimate_weight(&self) -> usize {
         (self

@@ -167,12 +167,17 @@ impl Transport {
     }
 
     fn retire_surplus_connections(&mut self, now: Duration) {
+        // A shortcut may be used less often than the connections that have none.
+        let max_count = MAX_IDLE_CONNECTION_COUNT + 2 * self.shortcut_count;
+        if self.connections.len() <= max_count {
+            return;
+        }
         let mut read_times: Vec<_> = (self.connections.iter())
             .filter(|(_, connection)| connection.phase == Phase::Active)
             .map(|(&token, connection)| (connection.last_read_time, token))
             .collect();
         read_times.sort_unstable();
-        for (read_time, token) in read_times.into_iter().rev().skip(MAX_IDLE_CONNECTION_COUNT) {
+        for (read_time, token) in read_times.into_iter().rev().skip(max_count) {
             if now >= read_time + SURPLUS_IDLE_TIMEOUT {
                 self.get_connection(token).retirement_timeout = SURPLUS_RETIREMENT_TIMEOUT;
                 self.send_control(token, &Control::Retire);

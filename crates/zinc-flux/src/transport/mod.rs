@@ -72,6 +72,8 @@ pub(crate) struct Transport {
     pub ancestor_ids: Vec<WorldId>,
     /// The connections of remote hosts that await their session table. `None` refuses hosts.
     pub host_connections: Option<Vec<HostConnection>>,
+    /// The peers that the node reaches directly because of steady traffic. Each permits more idle connections.
+    pub shortcut_count: usize,
     /// The nodes that are refused, and the access version of the view that listed them.
     removed_nodes: Vec<NodeId>,
     access_version: LogId,
@@ -130,6 +132,7 @@ impl Transport {
             credentials,
             ancestor_ids: Vec::new(),
             host_connections: None,
+            shortcut_count: 0,
             removed_nodes: Vec::new(),
             access_version: LogId::default(),
             registry: registry.try_clone()?,

@@ -18,6 +18,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 use self::cut_reads::CutSearch;
 use self::response_delay::ResponseDelay;
 use crate::admission::{AdmissionConfig, REQUEST_COST, SharedCredits, Ticket};
+use crate::command_traffic::{PAYMENT_INTERVAL, has_only_few_payments};
 use crate::message::{
     AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId, get_group_id,
 };
@@ -105,8 +106,15 @@ impl PendingRequest {
             Requester::AccountLocator | Requester::RegionLeader(_)
         );
         (is_prompt || self.ticket.is_some())
+            && self.get_pacing_allowance().is_zero()
             && self.unanswered_count == self.attempt_count
             && (self.attempt_count == 1 || self.is_confirmed)
+    }
+
+    /// Returns the time for which the receiver may delay the request, to commit it with others.
+    fn get_pacing_allowance(&self) -> Duration {
+        let is_paced = matches!(&self.request, AnyRequest::Region(_, request) if has_only_few_payments(request));
+        PAYMENT_INTERVAL * u32::from(is_paced)
     }
 
     fn get_group(&self) -> Option<GroupId> {

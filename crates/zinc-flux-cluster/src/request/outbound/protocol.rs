@@ -400,7 +400,7 @@ impl Context {
             .map_or(Duration::ZERO, |peer| {
                 (self.get_relay_allowance(peer)).max(min_timeout.saturating_sub(ROUTE_QUERY_DELAY))
             });
-        let start_time = now + allowance;
+        let start_time = now + allowance + pending.get_pacing_allowance();
         let is_first_remote_attempt = target != Some(node) && pending.unanswered_count == 1;
         pending.retransmit_time = (is_first_remote_attempt && group.is_some())
             .then(|| start_time + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));

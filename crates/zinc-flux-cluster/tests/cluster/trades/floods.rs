@@ -120,3 +120,24 @@ fn a_payer_that_closes_or_leaves_during_the_search_gets_a_final_refusal() {
         assert_eq!(result.map(to_refusal), Ok(Some(expected)));
     }
 }
+
+#[test]
+fn sustained_payments_to_a_slow_region_share_commits_and_occasional_ones_do_not_wait() {
+    let mut cluster = start_with_recipients(1);
+    let pay_recipient = |cluster: &mut TestCluster| {
+        cluster.apply_command(0, [build_payment(0, 1)]);
+        cluster.run_for(Duration::from_millis(5));
+    };
+    let initial_balance = list_balances(&mut cluster)[0];
+    for count in 1..=10 {
+        pay_recipient(&mut cluster);
+        assert_eq!(list_balances(&mut cluster), [initial_balance + count]);
+    }
+    let (start_time, start_index) = (cluster.time, cluster.get_state(8).get_applied_index());
+    (0..400).for_each(|_| pay_recipient(&mut cluster));
+    cluster.run_for(Duration::from_millis(110));
+    assert_eq!(list_balances(&mut cluster), [initial_balance + 410]);
+    let record_count = cluster.get_state(8).get_applied_index() - start_index;
+    let max_record_count = 20 + (cluster.time - start_time).as_millis() as u64 / 80;
+    assert!(record_count <= max_record_count.min(150), "{record_count}");
+}

@@ -1,0 +1,27 @@
+//! A token bucket, stored as the time at which it is full again.
+
+use std::time::Duration;
+
+/// One event per `interval`. Occasional events never wait, because they may be `max_lead` ahead of that rate.
+#[derive(Clone, Copy)]
+pub(crate) struct RateLimit {
+    pub interval: Duration,
+    pub max_lead: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct RateLimiter {
+    paced_time: Duration,
+}
+
+impl RateLimiter {
+    /// Counts an event at `now`, or returns the later time from which `limit` admits one.
+    pub fn admit_event(&mut self, now: Duration, limit: RateLimit) -> Result<(), Duration> {
+        let earliest_time = self.paced_time.saturating_sub(limit.max_lead);
+        if now < earliest_time {
+            return Err(earliest_time);
+        }
+        self.paced_time = self.paced_time.max(now) + limit.interval;
+        Ok(())
+    }
+}
