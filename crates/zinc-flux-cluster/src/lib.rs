@@ -24,6 +24,7 @@ mod local_regions;
 mod message;
 mod metrics;
 mod node;
+mod paged_map;
 mod rate_limiter;
 mod region;
 mod registry;
@@ -52,6 +53,7 @@ pub use message::{
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
+pub use paged_map::{PagedKey, PagedMap};
 pub use region::{
     BackgroundJob, HistoryScan, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
 };

@@ -44,7 +44,8 @@ impl ViewCache {
             removed_nodes: Vec::new(),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));
-        cache.publish_view(context, None);
+        cache.publish_members(context);
+        cache.publish_placement(context, None);
         cache
     }
 
@@ -53,8 +54,6 @@ impl ViewCache {
         if !update.continues_version(self.view.version) {
             return false;
         }
-        // Without the route table's reference, the view is usually updated in place.
-        context.routes.release_view();
         let view = Arc::make_mut(&mut self.view);
         let (has_removals, region_count) = (update.has_page(PageKey::Removals), view.regions.len());
         let previous_keys = view.page_versions.keys().copied();
@@ -98,7 +97,10 @@ impl ViewCache {
             groups.extend(moves.keys().chain(view.move_sources.keys()).copied());
         }
         let has_same_regions = !has_removals && view.regions.len() == region_count;
-        self.publish_view(context, has_same_regions.then_some(groups));
+        if update.has_member_page() || update.has_page(PageKey::World) {
+            self.publish_members(context);
+        }
+        self.publish_placement(context, has_same_regions.then_some(groups));
         true
     }
 
@@ -107,9 +109,26 @@ impl ViewCache {
         groups.map(|(group, _)| group).collect()
     }
 
-    /// Updates what follows from the view. Unless `moved_groups` is `None`, the regions are the same,
+    /// Updates what follows from the members.
+    fn publish_members(&mut self, context: &mut Context) {
+        let members = self.view.members.iter();
+        let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
+        self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
+        (context.replication).set_demotion_delays(choose_demotion_delays(&self.view));
+        // Before the world exists, most members have no view and could not forward anything.
+        let members = self
+            .view
+            .members
+            .keys()
+            .filter(|_| self.view.world.is_some());
+        context
+            .relay
+            .set_members(members.copied().collect(), self.removed_nodes.clone());
+    }
+
+    /// Updates what follows from the placement. Unless `moved_groups` is `None`, the regions are the same,
     /// and the other groups have their previous placement.
-    fn publish_view(&mut self, context: &mut Context, moved_groups: Option<GroupSet>) {
+    fn publish_placement(&mut self, context: &mut Context, moved_groups: Option<GroupSet>) {
         let (node, has_other_regions) = (context.config.node_id, moved_groups.is_none());
         let moved_groups = moved_groups.unwrap_or_else(|| {
             self.assigned_groups = GroupSet::default();
@@ -121,20 +140,7 @@ impl ViewCache {
                 .set_included(group, nodes.is_some_and(|nodes| nodes.contains(&node)));
         }
         debug_assert_eq!(self.assigned_groups, self.collect_assigned_groups(node));
-        let members = self.view.members.iter();
-        let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
-        self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         (context.routes).set_view(Arc::clone(&self.view), &moved_groups, has_other_regions);
-        (context.replication).set_demotion_delays(choose_demotion_delays(&self.view));
-        // Before the world exists, most members have no view and could not forward anything.
-        let members = self
-            .view
-            .members
-            .keys()
-            .filter(|_| self.view.world.is_some());
-        context
-            .relay
-            .set_members(members.copied().collect(), self.removed_nodes.clone());
         if !has_other_regions {
             return;
         }

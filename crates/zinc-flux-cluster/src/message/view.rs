@@ -15,6 +15,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use super::error::ControlError;
 use super::registry::ShardId;
 use super::topology::Removals;
+use crate::paged_map::PagedMap;
 
 /// The nodes of one group, preferred leader first.
 pub type ReplicaNodes = SmallVec<[NodeId; 3]>;
@@ -29,12 +30,12 @@ pub struct ClusterView {
     /// The intended replicas of the directory.
     pub directory_nodes: ReplicaNodes,
     /// Every node that has joined.
-    pub members: BTreeMap<NodeId, Member>,
+    pub members: PagedMap<NodeId, Member>,
     /// The regions by index, in a snapshot of format 1. It is empty after decoding.
     pub(crate) format_1_regions: Vec<RegionPlacement>,
     /// The regions, and for a short time those that were removed.
     #[serde(skip)]
-    pub regions: BTreeMap<RegionId, RegionPlacement>,
+    pub regions: PagedMap<RegionId, RegionPlacement>,
     #[serde(skip)]
     pub(crate) removals: Removals,
     /// The shards of the account registry, indexed by shard ID. Format 1 had none, so the directory's

@@ -77,6 +77,10 @@ impl ViewUpdate {
         self.base_version <= version && self.pages.iter().any(|page| page.version > version)
     }
 
+    pub(crate) fn has_member_page(&self) -> bool {
+        (self.pages.iter()).any(|page| matches!(page.key, PageKey::Members(_)))
+    }
+
     pub(crate) fn has_page(&self, key: PageKey) -> bool {
         self.pages.iter().any(|page| page.key == key)
     }
@@ -167,7 +171,9 @@ impl ClusterView {
             PageKey::Moves => encode_value(&self.move_sources),
             PageKey::Removals => encode_value(&self.removals),
             PageKey::Members(page_index) => {
-                let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
+                let members = self
+                    .members
+                    .iter_from(NodeId(page_index * MEMBERS_PER_PAGE));
                 let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
                 encode_value(&page.collect::<Vec<_>>())
             }
@@ -183,7 +189,7 @@ impl ClusterView {
     /// Drops the placements of the deleted regions, and the pages that held only those.
     pub(crate) fn drop_deleted_regions(&mut self) {
         self.regions
-            .retain(|&region, _| !self.removals.is_deleted(region));
+            .remove_keys(|region| self.removals.is_deleted(region));
         self.page_versions.retain(|key, _| match *key {
             PageKey::Regions(page_index) => {
                 list_page_regions(page_index).any(|id| self.regions.contains_key(&id))
@@ -233,7 +239,7 @@ mod tests {
     use super::*;
 
     fn move_region(view: &mut ClusterView, region: u32, node: u32, [term, index]: [u64; 2]) {
-        view.regions.entry(RegionId(region)).or_default().nodes = [NodeId(node)][..].into();
+        view.regions.get_or_default(RegionId(region)).nodes = [NodeId(node)][..].into();
         view.mark_changed(PageKey::for_region(RegionId(region)), LogId { term, index });
     }
 

@@ -110,11 +110,6 @@ pub(crate) struct RouteTable {
 }
 
 impl RouteTable {
-    /// Drops the reference to the view until the next `set_view`, so that it can be updated in place.
-    pub(crate) fn release_view(&mut self) {
-        self.view = Arc::default();
-    }
-
     /// Replaces the directory's placement. Only that of `moved_groups` may differ, and with
     /// `has_other_regions` the set of regions.
     pub(crate) fn set_view(

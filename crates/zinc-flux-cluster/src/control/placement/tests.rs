@@ -129,7 +129,7 @@ impl Scenario {
             );
             match group {
                 GroupId::DIRECTORY => self.view.directory_nodes = nodes,
-                GroupId(id) => self.view.regions.entry(RegionId(id)).or_default().nodes = nodes,
+                GroupId(id) => self.view.regions.get_or_default(RegionId(id)).nodes = nodes,
             }
         }
         changes.len()

@@ -1,12 +1,11 @@
 //! The failure domains of the members.
 
-use std::collections::BTreeMap;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::NodeId;
 
 use super::REPLICA_COUNT;
 use crate::message::{Member, ReplicaNodes};
+use crate::paged_map::PagedMap;
 
 /// The indexes of a node's machine and rack. A machine without a rack is a rack of its own.
 #[derive(Clone, Copy)]
@@ -21,7 +20,7 @@ pub(in crate::control) struct Topology {
 }
 
 impl Topology {
-    pub fn new(members: &BTreeMap<NodeId, Member>) -> Self {
+    pub fn new(members: &PagedMap<NodeId, Member>) -> Self {
         let (mut machine_indexes, mut rack_indexes) = (FxHashMap::default(), FxHashMap::default());
         let domains = members.iter().enumerate().map(|(index, (&node, member))| {
             let machine_index = *machine_indexes

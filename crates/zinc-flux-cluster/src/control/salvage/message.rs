@@ -143,7 +143,9 @@ impl DirectorySummary {
         Self {
             version: view.version,
             world: view.world.clone(),
-            members: view.members.clone(),
+            members: (view.members.iter())
+                .map(|(&node, member)| (node, member.clone()))
+                .collect(),
             tokens: view.tokens.clone(),
             regions: view.iter_regions().map(|(region, _)| region).collect(),
             removed_regions: view.removals.regions.clone(),

@@ -138,7 +138,7 @@ impl TopologyState {
         let topology = Arc::make_mut(&mut self.topology);
         for (&region, (shape, nodes)) in &changes.added_regions {
             topology.regions.entry(region).or_default().cell_count = shape.cell_count;
-            view.regions.entry(region).or_default().nodes = nodes.clone();
+            view.regions.get_or_default(region).nodes = nodes.clone();
             view.mark_changed(PageKey::for_region(region), log_id);
             // A peer that is still unknown adds the border when it is recorded itself.
             for (&peer, &border) in &shape.borders {

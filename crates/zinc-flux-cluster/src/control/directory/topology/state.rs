@@ -416,7 +416,7 @@ impl TopologyState {
                 // A lossy recovery of format 3 could rewind the addition of a region that was removed since.
                 (pending.attempts).retain(|&region, _| !view.removals.regions.contains(region));
                 for (&region, attempt) in &pending.attempts {
-                    view.regions.entry(region).or_default().nodes = attempt.nodes.clone();
+                    view.regions.get_or_default(region).nodes = attempt.nodes.clone();
                     if attempt.number > 1 {
                         view.removals
                             .first_terms

@@ -192,8 +192,7 @@ fn leaves_small_clusters_large_regions_and_pins_alone() {
     scenario
         .view
         .regions
-        .entry(RegionId(599))
-        .or_default()
+        .get_or_default(RegionId(599))
         .is_pinned = true;
     let pinned_nodes = scenario.view.regions[&RegionId(599)].nodes.clone();
     scenario.run_until_stable();
@@ -358,7 +357,7 @@ fn a_heavy_region_gets_its_own_node_with_or_without_idle_ones() {
     ] {
         let mut scenario = Scenario::for_new_torus(node_count, 1);
         scenario.tick_loads[187] = 3.0;
-        (scenario.view.regions.entry(RegionId(187)).or_default()).is_pinned = is_pinned;
+        (scenario.view.regions.get_or_default(RegionId(187))).is_pinned = is_pinned;
         let move_count = scenario.run_round();
         assert!(
             expected_move_count.contains(&move_count),
