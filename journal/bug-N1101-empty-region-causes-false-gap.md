@@ -4,4 +4,4 @@
 for the smaller of `--interval` and 5 s. Restore the last cut and archive the result: `archive list` shows a gap of that region from sequence 1 on.
 
 **Cause.** The successor's `sequences` start empty, and a region without entries sends no chunk. A cut has the region's last sequence number but not
-the one at which it began to record, so the earlier world's entries seem to be missing. A salvage takes the same path; that was not reproduced.
+the one at which it began to record, so the earlier world's entries seem to be missing. A salvage passes its positions on, and is not affected.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_with::rust::maps_duplicate_key_is_error;
 use utoipa::ToSchema;
+use zinc_flux_ledger::salvage::SalvageRecord;
 use zinc_flux_ledger::world::{RegionSet, WorldTopology};
 
 use crate::{AccountKey, Amount, StateValue, WorldPlan};
@@ -172,6 +173,10 @@ pub struct InheritedAccess {
     /// The results of administrative requests, as the salvage has encoded them.
     #[serde(default)]
     pub request_results: crate::StateValue,
+    /// The salvages that no archive has recorded, oldest first.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub salvages: Vec<SalvageRecord>,
 }
 
 /// What an archiver needs to know of a running world besides its regions.
@@ -187,6 +192,9 @@ pub struct ArchivedWorld {
     pub is_archived: bool,
     /// Whether the recording was stopped, and no archiver has reported since.
     pub is_recording_stopped: bool,
+    /// The salvages that have led to it and that no archive has recorded, oldest first.
+    #[schema(value_type = Vec<Object>)]
+    pub salvages: Vec<SalvageRecord>,
     /// The tokens.
     pub tokens: Vec<InheritedToken>,
     /// The names of the quantities, in order of ID.

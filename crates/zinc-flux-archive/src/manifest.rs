@@ -24,8 +24,11 @@ pub struct Manifest {
     pub writer: WriterRecord,
     /// The first world and its successors. The last one is being archived.
     pub worlds: Vec<WorldRecord>,
-    /// The latest known tokens.
+    /// The latest known tokens of the current world.
     pub tokens: Vec<InheritedToken>,
+    /// The tokens that a restore has left out, because they were created after its cut. Nobody has revoked them.
+    #[serde(default)]
+    pub discarded_tokens: Vec<InheritedToken>,
     /// The restorable cuts, by ascending number.
     pub cuts: Vec<CutRecord>,
     /// The cuts whose objects are to be deleted.
@@ -66,7 +69,7 @@ pub struct WorldRecord {
 }
 
 /// The state from which a successor started.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Parent {
     /// An earlier index of [`Manifest::worlds`].
     pub world: usize,
@@ -74,6 +77,9 @@ pub struct Parent {
     pub cut_unix_time_ms: Option<u64>,
     /// The parent's first entry that the successor lacks, for each region with such entries.
     pub first_discarded_sequences: BTreeMap<u32, u64>,
+    /// The parent's last entry, for each region whose successor delivers entries that a salvage has saved.
+    #[serde(default)]
+    pub salvaged_sequences: BTreeMap<u32, u64>,
 }
 
 /// One restorable state.
@@ -260,6 +266,14 @@ impl Manifest {
     /// Returns the index of the world that is being archived.
     pub fn get_current_world(&self) -> usize {
         self.worlds.len() - 1
+    }
+
+    /// Replaces the tokens of the current world. Those that it no longer has count as revoked.
+    pub fn set_tokens(&mut self, tokens: Vec<InheritedToken>) {
+        (self.discarded_tokens).retain(|discarded| {
+            (tokens.iter()).all(|token| token.secret_hash != discarded.secret_hash)
+        });
+        self.tokens = tokens;
     }
 
     pub(crate) fn get_next_cut_number(&self) -> u64 {

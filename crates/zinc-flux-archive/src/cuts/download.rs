@@ -46,7 +46,9 @@ impl StoredCut {
         &self,
         manifest: &Manifest,
     ) -> (Vec<InheritedToken>, Vec<InheritedToken>) {
-        (self.index.tokens.iter().cloned()).partition(|token| manifest.tokens.contains(token))
+        (self.index.tokens.iter().cloned()).partition(|token| {
+            manifest.tokens.contains(token) || manifest.discarded_tokens.contains(token)
+        })
     }
 
     /// Writes the cut to the empty `file`. `report_progress` gets the size of each chunk.

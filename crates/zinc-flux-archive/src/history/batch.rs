@@ -12,8 +12,9 @@ use zinc_flux_ledger::HistoryEntry;
 
 use super::block::Block;
 use super::run_writer::{RunWriter, is_row_group_full};
+use crate::lineage::list_entry_worlds;
 use crate::location::is_not_found;
-use crate::{Gap, Manifest, Run, Superseded, Writer, format_time, retry_until_done};
+use crate::{Gap, Manifest, Run, Superseded, WorldRecord, Writer, format_time, retry_until_done};
 
 /// The size of a batch in memory, which about 700,000 entries reach.
 const MAX_BATCH_BYTES: usize = 128 << 20;
@@ -38,44 +39,41 @@ pub enum ChunkError {
 #[derive(Default)]
 pub struct Batch {
     block: Block,
-    /// The last sequence number of each region that has advanced.
-    sequences: BTreeMap<u32, u64>,
-    /// The start sequence numbers of the regions whose first entries these are.
-    start_sequences: BTreeMap<u32, u64>,
-    gap: Option<Gap>,
+    /// By world and region, the last sequence number of each that has advanced.
+    sequences: BTreeMap<(usize, u32), u64>,
+    /// By world and region, the start sequence number of each whose first entries these are.
+    start_sequences: BTreeMap<(usize, u32), u64>,
+    /// By world.
+    gaps: BTreeMap<usize, Gap>,
 }
 
 impl Batch {
-    /// Returns the entries that regions dropped before those of the batch.
-    pub fn get_gap(&self) -> Option<&Gap> {
-        self.gap.as_ref()
+    /// Iterates over the entries that regions dropped before those of the batch.
+    pub fn iter_gaps(&self) -> impl Iterator<Item = &Gap> {
+        self.gaps.values()
     }
 }
 
 /// Turns chunks, which may overlap, into consecutive batches.
 pub struct BatchBuilder {
-    world: usize,
+    /// Those of the manifest, with the start sequence numbers of every batch.
+    worlds: Vec<WorldRecord>,
     /// The last entry of each region in the archive or in any batch.
     sequences: BTreeMap<u32, u64>,
     /// The time of that entry, if this builder has seen it.
     entry_times_ms: BTreeMap<u32, u64>,
-    /// The sequence number after which each region with such entries began to record.
-    start_sequences: BTreeMap<u32, u64>,
-    /// Stands in for the other regions.
-    initial_time_ms: u64,
     batch: Batch,
 }
 
 impl BatchBuilder {
     /// Continues after the entries of `manifest`.
     pub fn new(manifest: &Manifest) -> Self {
-        let world = manifest.get_current_world();
         Self {
-            world,
-            sequences: manifest.worlds[world].sequences.clone(),
+            worlds: manifest.worlds.clone(),
+            sequences: manifest.worlds[manifest.get_current_world()]
+                .sequences
+                .clone(),
             entry_times_ms: BTreeMap::new(),
-            start_sequences: manifest.worlds[world].start_sequences.clone(),
-            initial_time_ms: manifest.worlds[world].last_entry_unix_time_ms,
             batch: Batch::default(),
         }
     }
@@ -95,22 +93,25 @@ impl BatchBuilder {
         std::mem::take(&mut self.batch)
     }
 
-    /// Adds the new ones of `entries`, which are consecutive. `region` began to record after
-    /// `start_sequence`, and `quantities` are the names by ID.
+    /// Adds the new ones of `entries`, which are consecutive and from one world. `region` began to record
+    /// after `start_sequence`, and `quantities` are the names by ID.
     pub fn add_entries(
         &mut self,
         (region, start_sequence): (u32, u64),
         entries: &[HistoryEntry],
         quantities: &[String],
     ) -> Result<(), ChunkError> {
-        if (self.start_sequences.get(&region)).is_some_and(|&known| known < start_sequence) {
-            return Err(ChunkError::RecordingRestarted(region));
-        }
         let old_sequence = self.get_sequence(region).max(start_sequence);
         let entries = &entries[entries.partition_point(|entry| entry.sequence <= old_sequence)..];
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
             return Ok(());
         };
+        let worlds = Vec::from_iter(list_entry_worlds(&self.worlds, region, first.sequence));
+        let world = worlds[worlds.len() - 1];
+        let record = &mut self.worlds[world];
+        if (record.start_sequences.get(&region)).is_some_and(|&known| known < start_sequence) {
+            return Err(ChunkError::RecordingRestarted(region));
+        }
         let mut ids = entries.iter().flat_map(|entry| entry.quantity);
         if let Some(id) = ids.find(|id| usize::from(id.0) >= quantities.len()) {
             return Err(ChunkError::UnknownQuantity(id.0));
@@ -119,34 +120,33 @@ impl BatchBuilder {
             let quantity = entry
                 .quantity
                 .map_or("", |id| &quantities[usize::from(id.0)]);
-            self.batch
-                .block
-                .push_entry(self.world, region, entry, quantity);
+            self.batch.block.push_entry(world, region, entry, quantity);
         }
         let previous_time_ms = self.entry_times_ms.insert(region, last.unix_time_ms);
         if first.sequence > old_sequence + 1 {
             let gap = Gap {
-                world: self.world,
+                world,
                 sequences: [(region, (old_sequence + 1, first.sequence - 1))].into(),
                 start_unix_time_ms: previous_time_ms
-                    .unwrap_or(self.initial_time_ms)
+                    .unwrap_or(record.last_entry_unix_time_ms)
                     .min(first.unix_time_ms),
                 end_unix_time_ms: first.unix_time_ms,
             };
-            match &mut self.batch.gap {
+            match self.batch.gaps.get_mut(&world) {
                 Some(earlier_gap) => merge_gaps(earlier_gap, gap),
-                empty => *empty = Some(gap),
+                None => _ = self.batch.gaps.insert(world, gap),
             }
         }
-        if self
+        if record
             .start_sequences
             .insert(region, start_sequence)
             .is_none()
         {
-            self.batch.start_sequences.insert(region, start_sequence);
+            (self.batch.start_sequences).insert((world, region), start_sequence);
         }
         self.sequences.insert(region, last.sequence);
-        self.batch.sequences.insert(region, last.sequence);
+        let keys = worlds.into_iter().map(|world| (world, region));
+        (self.batch.sequences).extend(keys.map(|key| (key, last.sequence)));
         Ok(())
     }
 }
@@ -173,9 +173,13 @@ pub async fn commit_batch(writer: &Writer, batch: Batch) -> Result<(), Supersede
         runs.push(retry_until_done("store a batch of history", write_run).await);
     }
     let add_batch = |manifest: &mut Manifest| {
+        for ((world, region), sequence) in batch.sequences {
+            manifest.worlds[world].sequences.insert(region, sequence);
+        }
+        for ((world, region), sequence) in batch.start_sequences {
+            (manifest.worlds[world].start_sequences).insert(region, sequence);
+        }
         let world = manifest.worlds.last_mut().expect("a manifest has a world");
-        world.sequences.extend(batch.sequences);
-        world.start_sequences.extend(batch.start_sequences);
         for mut run in runs {
             world.last_entry_unix_time_ms = run.max_unix_time_ms;
             let date = &format_time(run.max_unix_time_ms)[..10];
@@ -183,17 +187,18 @@ pub async fn commit_batch(writer: &Writer, batch: Batch) -> Result<(), Supersede
             run.pending_copy = Some(format!("history/date={date}/{number:012}.parquet"));
             manifest.runs.push(run);
         }
-        match (manifest.gaps.last_mut(), batch.gap) {
-            (Some(last_gap), Some(gap))
-                if last_gap.world == gap.world
-                    && gap.start_unix_time_ms
-                        <= last_gap
-                            .end_unix_time_ms
-                            .saturating_add(GAP_MERGE_DISTANCE_MS) =>
+        for gap in batch.gaps.into_values() {
+            let is_adjacent = |last_gap: &&mut Gap| {
+                let max_time_ms = (last_gap.end_unix_time_ms).saturating_add(GAP_MERGE_DISTANCE_MS);
+                last_gap.world == gap.world && gap.start_unix_time_ms <= max_time_ms
+            };
+            // A gap without sequence numbers would seem to end with these.
+            match (manifest.gaps.last_mut().filter(is_adjacent))
+                .filter(|gap| !gap.sequences.is_empty())
             {
-                merge_gaps(last_gap, gap)
+                Some(last_gap) => merge_gaps(last_gap, gap),
+                None => manifest.gaps.push(gap),
             }
-            (_, gap) => manifest.gaps.extend(gap),
         }
     };
     writer.commit(add_batch).await

@@ -157,7 +157,10 @@ async fn dropped_entries_are_a_gap_and_repeated_ones_are_skipped() {
         .add_entries((1, 20), &[generate_entry(21)], &["gold".to_owned()])
         .unwrap();
     assert_eq!(
-        (builder.get_sequence(1), builder.take_batch().get_gap()),
+        (
+            builder.get_sequence(1),
+            builder.take_batch().iter_gaps().next()
+        ),
         (21, None)
     );
 }

@@ -265,5 +265,6 @@ fn encode_access(access: salvage::InheritedAccess) -> InheritedAccess {
         tokens: tokens.collect(),
         nodes: nodes.collect(),
         request_results: zinc_flux_api::StateValue(access.request_results),
+        salvages: access.salvages,
     }
 }

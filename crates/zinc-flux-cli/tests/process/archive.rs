@@ -1,5 +1,7 @@
 //! `archive`, `history` and `restore --from`, in a directory, or under `ZINC_FLUX_TEST_S3_URL` as in `.ci/archive`.
 
+mod lineage;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::process::Child;

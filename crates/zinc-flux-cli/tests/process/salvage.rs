@@ -35,7 +35,7 @@ fn list_unread_nodes(report: &Value) -> Vec<u64> {
 }
 
 /// Returns the ID of the successor.
-fn restore_on_nodes(cluster: &mut Cluster, nodes: &[usize]) -> Value {
+pub fn restore_on_nodes(cluster: &mut Cluster, nodes: &[usize]) -> Value {
     cluster
         .workspace
         .run_command("node prepare-restore world.backup");

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::salvage::SalvageRecord;
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{CheckpointMode, CommandKey, QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
@@ -307,6 +308,8 @@ pub enum ControlResponse {
         is_archived: bool,
         /// Whether the recording was stopped, and no archiver has reported since.
         is_recording_stopped: bool,
+        /// The salvages that have led to the world and that no archive has recorded, oldest first.
+        salvages: Arc<Vec<SalvageRecord>>,
     },
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zinc_flux_ledger::salvage::SalvageRecord;
 use zinc_flux_ledger::world::{GridLayout, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{AccountId, QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
@@ -101,6 +102,8 @@ pub struct InheritedAccess {
     pub members: BTreeMap<NodeId, Member>,
     /// The results of administrative requests by key, in the directory's encoding; empty for none.
     pub request_results: Vec<u8>,
+    /// The salvages that no archive has recorded, oldest first. The last is this one.
+    pub salvages: Vec<SalvageRecord>,
 }
 
 /// What a node declares about itself.

@@ -5,6 +5,7 @@
 //! with [`SALVAGE_REASON`]. The result has passed an audit. See `journal/salvage.md`.
 
 mod accounts;
+mod lineage;
 mod links;
 mod regions;
 mod totals;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::lineage::{HistoryRange, SalvageRecord};
 use crate::audit::{Violation, audit_cut};
 use crate::sign::Sign;
 use crate::world::{RegionSet, WorldTopology};
@@ -221,6 +223,8 @@ pub fn reconcile_logs(input: SalvageInput) -> Result<SalvagedCut> {
     let topology = build_topology(&reconciler.states);
     reconciler.end_lost_offers(&topology);
     for (&region, state) in &mut reconciler.states {
+        // A restore drops it.
+        state.drop_feed_overflow();
         (state.find_tail_accounts()).map_err(|error| ReconcileLogsError::InvalidLog {
             region,
             cause: error.to_string(),

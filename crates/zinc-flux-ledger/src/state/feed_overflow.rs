@@ -111,6 +111,10 @@ impl RegionState {
             .is_none_or(|overflow| overflow.clock.get_age_ms() >= FEED_READER_RETENTION_MS / 2)
     }
 
+    pub(crate) fn drop_feed_overflow(&mut self) {
+        self.feed.overflow = None;
+    }
+
     pub(super) fn renew_feed_retention(&mut self) {
         if !self.account_history.is_detached() {
             let clock = &mut self.feed.overflow.get_or_insert_default().clock;

@@ -87,7 +87,7 @@ impl<'a> Follower<'a> {
             self.builder
                 .send_modify(|builder| batch = builder.take_batch());
             self.batch_counts.send_modify(|counts| counts.0 += 1);
-            if let Some(gap) = batch.get_gap() {
+            for gap in batch.iter_gaps() {
                 let region_count = gap.sequences.len();
                 tracing::error!(
                     region_count,

@@ -181,7 +181,7 @@ async fn claim_archive(
             .with_context(context)?
             .0;
     }
-    manifest.tokens = world.tokens.clone();
+    manifest.set_tokens(world.tokens.clone());
     let heartbeat_interval = arguments.interval.min(MAX_HEARTBEAT_INTERVAL);
     let writer = Writer::claim(location.clone(), manifest, heartbeat_interval).await;
     let writer = writer.with_context(context)?;
@@ -260,7 +260,7 @@ async fn watch_world(session: &Session, token_hash: [u8; 32]) -> Result<()> {
         if is_due {
             (session
                 .writer
-                .commit(|manifest| manifest.tokens = world.tokens))
+                .commit(|manifest| manifest.set_tokens(world.tokens)))
             .await?;
         }
     }

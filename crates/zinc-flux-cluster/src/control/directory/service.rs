@@ -466,6 +466,7 @@ impl DirectoryLeader {
                     input_checksum: plan.input_checksum,
                     is_archived: state.archive.is_some(),
                     is_recording_stopped: state.is_recording_stopped,
+                    salvages: state.salvages.clone(),
                 }
             }
             Public(ControlRequest::ListAudits { max_count }) => {

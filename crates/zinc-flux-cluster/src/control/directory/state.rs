@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
+use zinc_flux_ledger::salvage::SalvageRecord;
 use zinc_flux_ledger::world::{WorldDefinition, WorldError, WorldTopology};
 use zinc_flux_ledger::{CheckpointMode, QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
@@ -58,6 +59,9 @@ pub(in crate::control) struct DirectoryState {
     /// Whether the recording was stopped, and no archiver has reported since.
     #[serde(skip)]
     pub(super) is_recording_stopped: bool,
+    /// The salvages that have led to this world and that no archive has recorded, oldest first.
+    #[serde(skip)]
+    pub(super) salvages: Arc<Vec<SalvageRecord>>,
 }
 
 /// One entry of the directory's log.
@@ -145,6 +149,8 @@ pub(super) enum DirectoryCommand {
         nodes: std::collections::BTreeSet<NodeId>,
     },
     SetArchive(Option<ArchiveRecord>),
+    /// Sets the salvages that have led to the world, unless its creation has begun.
+    InheritSalvages(Vec<SalvageRecord>),
 }
 
 impl DirectoryCommand {
@@ -179,7 +185,7 @@ impl DirectoryState {
             &self.changes.recovery.node_check,
             // The fields of format 4.
             (&self.former_nodes, self.format_version, self.archive),
-            self.is_recording_stopped,
+            (self.is_recording_stopped, &self.salvages),
         ))
     }
 
@@ -206,7 +212,7 @@ impl DirectoryState {
                     if !remainder.is_empty() {
                         (
                             (state.former_nodes, state.format_version, state.archive),
-                            state.is_recording_stopped,
+                            (state.is_recording_stopped, state.salvages),
                         ) = postcard::from_bytes(remainder)?;
                     }
                 }
@@ -243,6 +249,10 @@ impl DirectoryState {
             DirectoryCommand::ConfirmLeadership => {}
             DirectoryCommand::SetArchive(record) => {
                 self.is_recording_stopped = record.is_none();
+                // An archiver reports only after it has committed the world's lineage.
+                if record.is_some() {
+                    self.salvages = Arc::default();
+                }
                 self.archive = record.map(|record| record.merge(self.archive))
             }
             DirectoryCommand::ActivateFormat { version, nodes } => {
@@ -250,6 +260,7 @@ impl DirectoryState {
             }
             DirectoryCommand::InheritTokens(tokens) => self.inherit_tokens(version, tokens),
             DirectoryCommand::InheritResults(results) => self.inherit_results(results),
+            DirectoryCommand::InheritSalvages(salvages) => self.inherit_salvages(salvages),
             DirectoryCommand::InheritMembers(members) => self.inherit_members(version, members),
             DirectoryCommand::BeginTerm => self.view.mark_changed(PageKey::Header, version),
             DirectoryCommand::RegisterNode(node, descriptor) => {

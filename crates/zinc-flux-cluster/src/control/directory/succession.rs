@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use zinc_flux_ledger::salvage::SalvageRecord;
 use zinc_flux_replication::{LogId, NodeId};
 
 use super::leader::propose_command;
@@ -54,6 +55,8 @@ impl Directory {
                 .collect(),
             request_results: state.collect_results(),
             additions: state.changes.list_pending_additions(&state.view),
+            input_checksum: state.plan.as_ref().map(|plan| plan.input_checksum),
+            salvages: state.salvages.to_vec(),
             ..DirectorySummary::from_view(&state.view)
         })
     }
@@ -75,6 +78,10 @@ impl DirectoryState {
                 ControlError::Invalid(format!("request_results is invalid: {error}"))
             })?;
             propose_command(context, &DirectoryCommand::InheritResults(results));
+        }
+        if *self.salvages != access.salvages {
+            let command = DirectoryCommand::InheritSalvages(access.salvages.clone());
+            propose_command(context, &command);
         }
         if self.view.tokens != access.tokens {
             propose_command(
@@ -103,6 +110,12 @@ impl DirectoryState {
         if self.plan.is_none() {
             self.view.tokens = tokens;
             self.view.mark_changed(PageKey::Tokens, version);
+        }
+    }
+
+    pub(super) fn inherit_salvages(&mut self, salvages: Vec<SalvageRecord>) {
+        if self.plan.is_none() {
+            self.salvages = salvages.into();
         }
     }
 

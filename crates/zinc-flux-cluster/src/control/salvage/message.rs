@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_blob::BlobReference;
-use zinc_flux_ledger::salvage::{PendingAddition, RegionLog};
+use zinc_flux_ledger::salvage::{PendingAddition, RegionLog, SalvageRecord};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{RegionId, WorldId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
@@ -136,6 +136,8 @@ pub(in crate::control) struct DirectorySummary {
     pub pending_removals: Vec<(u64, RegionId)>,
     pub request_results: RequestResults,
     pub additions: Vec<PendingAddition>,
+    pub input_checksum: Option<u64>,
+    pub salvages: Vec<SalvageRecord>,
 }
 
 impl DirectorySummary {
@@ -157,6 +159,8 @@ impl DirectorySummary {
             pending_removals: Vec::new(),
             request_results: RequestResults::default(),
             additions: Vec::new(),
+            input_checksum: None,
+            salvages: Vec::new(),
         }
     }
 
@@ -170,6 +174,8 @@ impl DirectorySummary {
             pending_removals: self.pending_removals,
             request_results: self.request_results,
             additions: self.additions,
+            input_checksum: self.input_checksum,
+            salvages: self.salvages,
             ..view
         }
     }

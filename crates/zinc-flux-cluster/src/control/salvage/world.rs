@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinc_flux_ledger::salvage::{Adjustment, RegionLog, SalvageInput, SalvagedCut, reconcile_logs};
+use zinc_flux_ledger::salvage::{
+    Adjustment, RegionLog, SalvageInput, SalvageRecord, SalvagedCut, reconcile_logs,
+};
 use zinc_flux_ledger::world::{RegionParameters, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{RegionId, RegionState, TickRate, WorldId};
 use zinc_flux_replication::{GroupId, NodeId};
@@ -51,7 +53,7 @@ pub struct Succession {
     pub seeds: BTreeMap<NodeId, String>,
     /// The number of nodes that a restore waits for.
     pub node_count: u32,
-    /// The tokens, the members that are not active, and the results of administrative requests.
+    /// The tokens, the members that are not active, the results of administrative requests, and the lineage.
     pub access: InheritedAccess,
 }
 
@@ -129,19 +131,15 @@ pub(super) fn build_world(
         additions: directory.additions.clone(),
         logs,
     };
-    let mut cut = reconcile_logs(input)?;
+    let cut = reconcile_logs(input)?;
     if definition.regions.is_empty() {
         derive_initial_regions(&mut definition, &cut);
     }
-    (definition.quantities, definition.escrow_bounds) = cut.registry.into_iter().unzip();
+    (definition.quantities, definition.escrow_bounds) = cut.registry.iter().cloned().unzip();
     (definition.name, definition.grid) = (world.name.clone(), world.grid);
     definition.host_parameters = world.host_parameters.clone();
 
     // The cut may have undone the removal of a region, which the directory no longer lists.
-    // Like any backup, the output has the position of the history, and not its entries.
-    cut.states
-        .values_mut()
-        .for_each(RegionState::detach_history);
     directory.regions.extend(cut.states.keys());
     report.risks = list_risks(chosen_logs, &directory);
     // An outdated directory still lists the regions that an heir has received since.
@@ -150,6 +148,11 @@ pub(super) fn build_world(
         !cut.topology.removed_regions.contains(region)
             || (cut.adjustments.iter()).any(|adjustment| adjustment.region == region)
     });
+    let may_lack_commits = !cut.adjustments.is_empty()
+        || (report.risks.iter()).any(|risk| risk.group != GroupId::DIRECTORY);
+    let world_id = surveys.values().next().expect("a node was read").world_id;
+    let record = SalvageRecord::new(&cut, world_id, directory.input_checksum, may_lack_commits);
+    directory.salvages.push(record);
     report.adjustments = cut.adjustments;
     report.quantity_names = (definition
         .quantities
@@ -246,6 +249,7 @@ fn plan_succession(
             tokens: directory.tokens,
             request_results: directory.request_results.encode(completed_versions),
             members,
+            salvages: directory.salvages,
         },
     }
 }

@@ -5,9 +5,10 @@
 
 mod recording;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zinc_flux_blob::{Blob, BlobError};
 
 pub(crate) use self::recording::ChangeCause;
@@ -15,6 +16,7 @@ pub(super) use self::recording::FlatBalances;
 use self::recording::OpenBlock;
 use super::segment_log::{BlockSelection, RetentionLimits, SegmentLog, StoredLog};
 use super::{AppliedRecord, RegionState};
+use crate::salvage::HistoryRange;
 use crate::{AccountId, Counterparty, DecodeError, HistoryChunk, RegionId, StepError};
 
 /// A logged change of what a region records and retains.
@@ -62,7 +64,8 @@ impl<Log> RegionLog<Log> {
 #[derive(Clone, Debug)]
 struct Recorder {
     own: RegionLog<SegmentLog>,
-    /// The entries of removed regions. Each log is dropped once it is acknowledged.
+    /// The entries of removed regions and of salvaged worlds, oldest first within each region. Each log
+    /// is dropped once it is acknowledged.
     inherited: Vec<RegionLog<SegmentLog>>,
     /// `None` once every account has its opening balances.
     opening: Option<Opening>,
@@ -249,14 +252,23 @@ impl RegionState {
         self.account_history.last_sequence
     }
 
-    /// Makes a region that no replica holds yet record from its first record on. The entries that it
-    /// retains are dropped, and its accounts get new opening balances.
+    /// Makes a region that no replica holds yet record from its first record on, with new opening
+    /// balances. The entries that it retains, as after a salvage, stay until they are acknowledged.
     pub fn restart_history(&mut self, limits: Option<RetentionLimits>) {
         let history = &mut self.account_history;
-        (history.is_detached, history.limits, history.recorder) = (false, None, None);
+        (history.is_detached, history.limits) = (false, None);
+        let previous_recorder = history.recorder.take();
         limits
             .into_iter()
             .for_each(|limits| self.start_recording(limits));
+        if let Some((recorder, previous)) =
+            (self.account_history.recorder.as_mut()).zip(previous_recorder)
+        {
+            let logs = previous.inherited.into_iter().chain([previous.own]);
+            recorder
+                .inherited
+                .extend(logs.filter(|log| !log.log.is_empty()));
+        }
     }
 
     /// Returns the limits within which the region records, if it does.
@@ -313,21 +325,52 @@ impl RegionState {
     /// Iterates over the regions whose history this one holds, itself included, each with its
     /// acknowledged sequence number.
     pub fn list_history_positions(&self) -> impl Iterator<Item = (RegionId, u64)> {
-        (self.account_history.list_logs()).map(|log| (log.region, log.acknowledged_sequence))
+        let mut regions = SmallVec::<[RegionId; 4]>::new();
+        (self.account_history.list_logs()).filter_map(move |log| {
+            let is_oldest = !regions.contains(&log.region);
+            regions.push(log.region);
+            is_oldest.then_some((log.region, log.acknowledged_sequence))
+        })
+    }
+
+    /// Returns the range of each region whose history this one holds, itself included.
+    pub(crate) fn collect_history_ranges(&self) -> BTreeMap<RegionId, HistoryRange> {
+        let mut ranges = BTreeMap::new();
+        for log in self.account_history.list_logs() {
+            let range = ranges.entry(log.region).or_insert(HistoryRange {
+                start_sequence: log.start_sequence,
+                acknowledged_sequence: log.acknowledged_sequence,
+                last_sequence: 0,
+            });
+            range.last_sequence =
+                (log.log.get_last_sequence()).unwrap_or(log.acknowledged_sequence);
+        }
+        let sequence = self.get_history_sequence();
+        ranges.entry(self.id).or_insert(HistoryRange {
+            start_sequence: sequence,
+            acknowledged_sequence: sequence,
+            last_sequence: sequence,
+        });
+        ranges
     }
 
     /// Selects about `max_bytes` of the entries of `region` after `sequence`, if this one retains any.
+    /// They are from one world.
     pub fn select_history(
         &self,
         region: RegionId,
         sequence: u64,
         max_bytes: usize,
     ) -> Option<HistorySelection> {
-        let log = (self.account_history.list_logs()).find(|log| log.region == region)?;
-        (log.log.get_last_sequence()? > sequence).then(|| HistorySelection {
+        let mut logs = (self.account_history.list_logs())
+            .filter(|log| log.region == region && log.log.get_last_sequence() > Some(sequence));
+        let log = logs.next()?;
+        let mut blocks = log.log.select_blocks(sequence, max_bytes.max(1));
+        blocks.has_more |= logs.next().is_some();
+        Some(HistorySelection {
             region,
             start_sequence: log.start_sequence,
-            blocks: log.log.select_blocks(sequence, max_bytes.max(1)),
+            blocks,
         })
     }
 

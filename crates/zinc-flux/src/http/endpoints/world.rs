@@ -83,7 +83,8 @@ pub async fn get_archived_world(
         ControlResponse::Origin {
             input_checksum,
             is_archived,
-            is_recording_stopped
+            is_recording_stopped,
+            salvages
         } = response
     );
     let tokens = view.tokens.iter().map(|token| InheritedToken {
@@ -101,6 +102,7 @@ pub async fn get_archived_world(
         input_checksum,
         is_archived,
         is_recording_stopped,
+        salvages: Arc::unwrap_or_clone(salvages),
         tokens: tokens.collect(),
         quantities: world
             .quantities
@@ -175,6 +177,7 @@ fn decode_access(access: InheritedAccess) -> control::salvage::InheritedAccess {
         tokens: tokens.collect(),
         members: members.collect(),
         request_results: access.request_results.0,
+        salvages: access.salvages,
     }
 }
 
