@@ -8,7 +8,9 @@ mod flat;
 use std::borrow::Cow;
 
 pub use flat::FlatOperation;
-pub(crate) use flat::{FlatCommand, Item, ItemReader, measure_varint, write_item, write_varint};
+pub(crate) use flat::{
+    FlatCommand, FlatWrites, Item, ItemReader, measure_varint, write_item, write_varint,
+};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -16,7 +18,7 @@ use crate::codec::{DecodeError, check_field};
 use crate::limits::{MAX_NAME_BYTES, MAX_OPERATION_COUNT};
 use crate::{AccountId, AccountTable, Command, CommandKey, Location, Operation, QuantityId};
 
-/// Commands for one region. Those of the batch's caller that have only `Move` and `RequireAccount`
+/// Commands for one region. Those of the batch's caller that have only [`FlatOperation`]s
 /// are *flat*: the batch holds their encoding. It holds all others as *general* commands.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommandBatch {
@@ -135,7 +137,9 @@ impl CommandBatch {
     /// Appends a command of the batch's caller.
     #[inline]
     pub fn push_operations(&mut self, key: CommandKey, operations: &[FlatOperation]) {
-        if !self.accepts_flat_command(operations.len()) {
+        if !self.accepts_flat_command(operations.len())
+            || !operations.iter().all(FlatOperation::is_valid)
+        {
             return self.push_general_command(Command {
                 key,
                 caller: self.caller.clone(),
@@ -149,12 +153,12 @@ impl CommandBatch {
     /// Appends `command`, which may be invalid or have another caller.
     pub fn push_command(&mut self, command: Command) {
         let operations = command.operations.iter().map(FlatOperation::from_operation);
-        match operations.collect::<Option<smallvec::SmallVec<[_; 4]>>>() {
-            Some(operations) if command.caller == self.caller => {
-                self.push_operations(command.key, &operations)
-            }
-            _ => self.push_general_command(command),
+        if let Some(operations) = operations.collect::<Option<smallvec::SmallVec<[_; 4]>>>()
+            && command.caller == self.caller
+        {
+            return self.push_operations(command.key, &operations);
         }
+        self.push_general_command(command);
     }
 
     fn accepts_flat_command(&self, operation_count: usize) -> bool {
@@ -168,10 +172,10 @@ impl CommandBatch {
     }
 
     #[inline]
-    fn count_flat_command(
+    fn count_flat_command<'a>(
         &mut self,
         key: CommandKey,
-        operations: impl Iterator<Item = FlatOperation>,
+        operations: impl Iterator<Item = FlatOperation<'a>>,
     ) {
         for operation in operations {
             operation.visit_locations(
@@ -182,7 +186,7 @@ impl CommandBatch {
                 },
                 |quantity, cell| self.flat_cells.push((quantity, cell)),
             );
-            if let FlatOperation::Move { quantity, .. } = operation {
+            if let Ok(FlatWrites { quantity, .. }) = operation.get_writes() {
                 self.flat_quantity_count =
                     (self.flat_quantity_count).max(usize::from(quantity.0) + 1);
             }

@@ -26,14 +26,25 @@ fn read_location(input: &mut &[u8]) -> Option<Location> {
     }
 }
 
+#[inline(always)]
+fn read_amount(input: &mut &[u8]) -> Option<u64> {
+    read_array(input).map(u64::from_le_bytes)
+}
+
+#[inline(always)]
+fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = u32::from_le_bytes(read_array(input)?) as usize;
+    input.split_off(..length)
+}
+
 /// Returns the region and the key of the command in `body`, and replaces `operations` with its own. It
-/// returns `None` unless the command is valid, has only `move` and `require_account`, and
+/// returns `None` unless the command is valid, has only [`FlatOperation`]s, and
 /// `find_quantity` knows the UTF-8 name of each quantity.
 #[inline]
-pub fn decode_flat_command(
-    mut body: &[u8],
+pub fn decode_flat_command<'a>(
+    mut body: &'a [u8],
     find_quantity: impl Fn(&[u8]) -> Option<QuantityId>,
-    operations: &mut Vec<FlatOperation>,
+    operations: &mut Vec<FlatOperation<'a>>,
 ) -> Option<(u32, CommandKey)> {
     let input = &mut body;
     let (region, key_bytes) = (u32::from_le_bytes(read_array(input)?), read_array(input)?);
@@ -43,11 +54,20 @@ pub fn decode_flat_command(
             [0] => FlatOperation::Move {
                 from: read_location(input)?,
                 to: read_location(input)?,
-                quantity: {
-                    let length = u32::from_le_bytes(read_array(input)?) as usize;
-                    find_quantity(input.split_off(..length)?)?
-                },
-                amount: u64::from_le_bytes(read_array(input)?),
+                quantity: find_quantity(read_bytes(input)?)?,
+                amount: read_amount(input)?,
+            },
+            [1] => FlatOperation::Source {
+                to: read_location(input)?,
+                quantity: find_quantity(read_bytes(input)?)?,
+                amount: read_amount(input)?,
+                reason: str::from_utf8(read_bytes(input)?).ok()?,
+            },
+            [2] => FlatOperation::Sink {
+                from: read_location(input)?,
+                quantity: find_quantity(read_bytes(input)?)?,
+                amount: read_amount(input)?,
+                reason: str::from_utf8(read_bytes(input)?).ok()?,
             },
             [4] => FlatOperation::RequireAccount {
                 account: read_account(input)?,

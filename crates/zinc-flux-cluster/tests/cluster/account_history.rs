@@ -174,7 +174,7 @@ fn added_region_records_from_its_start_and_is_removed_only_with_its_history() {
         reason: "r".repeat(64),
     };
     let operations = vec![source; 64];
-    cluster.execute_batches(DUNGEON, 70, &operations);
+    cluster.execute_batches(DUNGEON, 80, &operations);
     let id = cluster.begin_change(build_removal(DUNGEON, REGION_1));
     let error = cluster.wait_for_response(id).unwrap_err();
     assert!(
@@ -192,7 +192,7 @@ fn added_region_records_from_its_start_and_is_removed_only_with_its_history() {
     cluster.kill_node(leader);
     cluster.wait_for_leader(REGION_1);
     cluster.archive_history(&mut verifier).unwrap();
-    assert_eq!(sum_player_ore(&verifier), 71 * 6400);
+    assert_eq!(sum_player_ore(&verifier), 81 * 6400);
     assert_eq!(cluster.read_status(REGION_1).history, Default::default());
     let batches = cluster.read_history(&HistoryRequest {
         acknowledgements: verifier.list_cursors(),

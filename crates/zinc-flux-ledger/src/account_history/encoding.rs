@@ -9,7 +9,7 @@ use crate::block::{Block, BlockReader};
 use crate::codec::{DecodeError, Reader, check_field};
 use crate::command_batch::{Item as BatchItem, ItemReader};
 use crate::sign::Sign;
-use crate::{AccountId, CommandKey, FlatOperation, Location, OfferId, QuantityId};
+use crate::{AccountId, CommandKey, Location, OfferId, QuantityId};
 
 /// The command that made a change.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -136,13 +136,12 @@ fn build_entry<'a>(change: Change<'a>, mut shared: HistoryEntry<'a>) -> HistoryE
 }
 
 fn decode_flat_run<'a>(
-    items: &[u8],
+    items: &'a [u8],
     mut balances: Reader,
     mut entry: HistoryEntry<'a>,
     visit: &mut impl FnMut(&mut HistoryEntry<'a>),
 ) -> Result<(), DecodeError> {
     let mut reader = ItemReader::new(items);
-    entry.cause = HistoryCause::Move;
     for item in &mut reader {
         let BatchItem::Flat(command) = item else {
             return check_field(false, "general item count", 1);
@@ -150,20 +149,21 @@ fn decode_flat_run<'a>(
         entry.key = Some(command.key);
         let mut operations = command.list_operations();
         for operation in &mut operations {
-            let FlatOperation::Move {
-                from,
-                to,
-                quantity,
-                amount,
-            } = operation
-            else {
+            let Ok(writes) = operation.get_writes() else {
                 continue;
             };
-            entry.quantity = Some(quantity);
+            entry.quantity = Some(writes.quantity);
+            (entry.cause, entry.reason) = match writes.reason {
+                None => (HistoryCause::Move, ""),
+                Some((reason, Sign::Credit)) => (HistoryCause::Source, reason),
+                Some((reason, Sign::Debit)) => (HistoryCause::Sink, reason),
+            };
+            let (from, to) = (writes.from, writes.to);
             for (location, other, sign) in [(from, to, Sign::Debit), (to, from, Sign::Credit)] {
-                if let Location::Account(account) = location {
-                    (entry.account, entry.counterparty) = (account, other.into());
-                    entry.amount = apply_sign(sign, amount);
+                if let Some(Location::Account(account)) = location {
+                    entry.account = account;
+                    entry.counterparty = other.map(Into::into).unwrap_or_default();
+                    entry.amount = apply_sign(sign, writes.amount);
                     entry.balance = balances.read_integer()?;
                     visit(&mut entry);
                 }

@@ -6,10 +6,14 @@
 //! command has the same fingerprint and the same feed entry in either form.
 
 use crate::codec::{DecodeError, check_field};
+use crate::limits::MAX_NAME_BYTES;
+use crate::sign::Sign;
 use crate::{AccountId, Command, CommandKey, Location, Operation, QuantityId};
 
 /// The indexes of the variants of [`Operation`] and [`Location`].
 const MOVE_TAG: u8 = 0;
+const SOURCE_TAG: u8 = 1;
+const SINK_TAG: u8 = 2;
 const REQUIRE_ACCOUNT_TAG: u8 = 4;
 const CELL_TAG: u8 = 0;
 const ACCOUNT_TAG: u8 = 1;
@@ -19,19 +23,55 @@ const KEY_FLAG: u16 = 1 << 15;
 /// An [`Operation`] that owns no memory, and whose effects equal itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "`Operation` documents the variants")]
-pub enum FlatOperation {
+pub enum FlatOperation<'a> {
     Move {
         from: Location,
         to: Location,
         quantity: QuantityId,
         amount: u64,
     },
+    Source {
+        to: Location,
+        quantity: QuantityId,
+        amount: u64,
+        reason: &'a str,
+    },
+    Sink {
+        from: Location,
+        quantity: QuantityId,
+        amount: u64,
+        reason: &'a str,
+    },
     RequireAccount {
         account: AccountId,
     },
 }
 
-impl From<FlatOperation> for Operation {
+/// The writes of a move, a source or a sink.
+#[derive(Clone, Copy)]
+pub(crate) struct FlatWrites<'a> {
+    pub from: Option<Location>,
+    pub to: Option<Location>,
+    pub quantity: QuantityId,
+    pub amount: u64,
+    /// The reason of a source (`Sign::Credit`) or of a sink.
+    pub reason: Option<(&'a str, Sign)>,
+}
+
+impl FlatWrites<'_> {
+    /// Calls `visit` with the debited location and then with the credited one.
+    #[inline(always)]
+    pub fn visit_writes(self, mut visit: impl FnMut(Location, Sign)) {
+        if let Some(location) = self.from {
+            visit(location, Sign::Debit);
+        }
+        if let Some(location) = self.to {
+            visit(location, Sign::Credit);
+        }
+    }
+}
+
+impl From<FlatOperation<'_>> for Operation {
     fn from(operation: FlatOperation) -> Self {
         match operation {
             FlatOperation::Move {
@@ -45,29 +85,133 @@ impl From<FlatOperation> for Operation {
                 quantity,
                 amount,
             },
+            FlatOperation::Source {
+                to,
+                quantity,
+                amount,
+                reason,
+            } => Self::Source {
+                to,
+                quantity,
+                amount,
+                reason: reason.to_owned(),
+            },
+            FlatOperation::Sink {
+                from,
+                quantity,
+                amount,
+                reason,
+            } => Self::Sink {
+                from,
+                quantity,
+                amount,
+                reason: reason.to_owned(),
+            },
             FlatOperation::RequireAccount { account } => Self::RequireAccount { account },
         }
     }
 }
 
-impl FlatOperation {
+impl<'a> FlatOperation<'a> {
     /// Returns `operation`, if it is flat.
-    pub fn from_operation(operation: &Operation) -> Option<Self> {
-        match *operation {
+    pub fn from_operation(operation: &'a Operation) -> Option<Self> {
+        Some(match *operation {
             Operation::Move {
                 from,
                 to,
                 quantity,
                 amount,
-            } => Some(Self::Move {
+            } => Self::Move {
                 from,
                 to,
                 quantity,
                 amount,
-            }),
-            Operation::RequireAccount { account } => Some(Self::RequireAccount { account }),
-            _ => None,
+            },
+            Operation::Source {
+                to,
+                quantity,
+                amount,
+                ref reason,
+            } => Self::Source {
+                to,
+                quantity,
+                amount,
+                reason,
+            },
+            Operation::Sink {
+                from,
+                quantity,
+                amount,
+                ref reason,
+            } => Self::Sink {
+                from,
+                quantity,
+                amount,
+                reason,
+            },
+            Operation::RequireAccount { account } => Self::RequireAccount { account },
+            _ => return None,
+        })
+    }
+
+    /// Returns whether the operation is a source or a sink.
+    #[inline]
+    pub fn changes_totals(&self) -> bool {
+        matches!(self, Self::Source { .. } | Self::Sink { .. })
+    }
+
+    /// Returns whether the operation passes [`Command::validate`].
+    #[inline]
+    pub(super) fn is_valid(&self) -> bool {
+        match self {
+            Self::Source { reason, .. } | Self::Sink { reason, .. } => is_valid_reason(reason),
+            _ => true,
         }
+    }
+
+    /// Returns the writes of the operation, or else the account that it requires.
+    #[inline(always)]
+    pub(crate) fn get_writes(self) -> Result<FlatWrites<'a>, AccountId> {
+        let (from, to, quantity, amount, reason) = match self {
+            Self::Move {
+                from,
+                to,
+                quantity,
+                amount,
+            } => (Some(from), Some(to), quantity, amount, None),
+            Self::Source {
+                to,
+                quantity,
+                amount,
+                reason,
+            } => (
+                None,
+                Some(to),
+                quantity,
+                amount,
+                Some((reason, Sign::Credit)),
+            ),
+            Self::Sink {
+                from,
+                quantity,
+                amount,
+                reason,
+            } => (
+                Some(from),
+                None,
+                quantity,
+                amount,
+                Some((reason, Sign::Debit)),
+            ),
+            Self::RequireAccount { account } => return Err(account),
+        };
+        Ok(FlatWrites {
+            from,
+            to,
+            quantity,
+            amount,
+            reason,
+        })
     }
 
     /// Calls `visit_account` or `visit_cell` for each location.
@@ -77,58 +221,84 @@ impl FlatOperation {
         mut visit_account: impl FnMut(AccountId),
         mut visit_cell: impl FnMut(QuantityId, u32),
     ) {
-        match self {
-            Self::Move {
-                from, to, quantity, ..
-            } => {
-                for location in [from, to] {
-                    match location {
-                        Location::Account(account) => visit_account(account),
-                        Location::Cell(cell) => visit_cell(quantity, cell),
-                    }
-                }
-            }
-            Self::RequireAccount { account } => visit_account(account),
+        match self.get_writes() {
+            Ok(writes) => writes.visit_writes(
+                #[inline(always)]
+                |location, _| match location {
+                    Location::Account(account) => visit_account(account),
+                    Location::Cell(cell) => visit_cell(writes.quantity, cell),
+                },
+            ),
+            Err(account) => visit_account(account),
         }
     }
 
     #[inline]
     fn write(self, output: &mut Vec<u8>) {
-        match self {
-            Self::Move {
-                from,
-                to,
-                quantity,
-                amount,
-            } => {
-                output.push(MOVE_TAG);
-                write_location(from, output);
-                write_location(to, output);
-                write_varint(quantity.0.into(), output);
-                write_varint(amount, output);
-            }
-            Self::RequireAccount { account } => {
-                output.push(REQUIRE_ACCOUNT_TAG);
-                write_varint(account.0, output);
-            }
+        output.push(match self {
+            Self::Move { .. } => MOVE_TAG,
+            Self::Source { .. } => SOURCE_TAG,
+            Self::Sink { .. } => SINK_TAG,
+            Self::RequireAccount { .. } => REQUIRE_ACCOUNT_TAG,
+        });
+        let writes = match self.get_writes() {
+            Ok(writes) => writes,
+            Err(account) => return write_varint(account.0, output),
+        };
+        writes.visit_writes(|location, _| write_location(location, output));
+        write_varint(writes.quantity.0.into(), output);
+        write_varint(writes.amount, output);
+        if let Some((reason, _)) = writes.reason {
+            write_varint(reason.len() as u64, output);
+            output.extend_from_slice(reason.as_bytes());
         }
     }
 
     #[inline(always)]
-    fn read(input: &mut &[u8]) -> Option<Self> {
-        match *input.split_off_first()? {
-            MOVE_TAG => Some(Self::Move {
+    fn read(input: &mut &'a [u8]) -> Option<Self> {
+        Some(match *input.split_off_first()? {
+            MOVE_TAG => Self::Move {
                 from: read_location(input)?,
                 to: read_location(input)?,
-                quantity: QuantityId(read_varint(input)?.try_into().ok()?),
+                quantity: read_quantity(input)?,
                 amount: read_varint(input)?,
-            }),
-            REQUIRE_ACCOUNT_TAG => Some(Self::RequireAccount {
+            },
+            SOURCE_TAG => Self::Source {
+                to: read_location(input)?,
+                quantity: read_quantity(input)?,
+                amount: read_varint(input)?,
+                reason: read_reason(input)?,
+            },
+            SINK_TAG => Self::Sink {
+                from: read_location(input)?,
+                quantity: read_quantity(input)?,
+                amount: read_varint(input)?,
+                reason: read_reason(input)?,
+            },
+            REQUIRE_ACCOUNT_TAG => Self::RequireAccount {
                 account: AccountId(read_varint(input)?),
-            }),
-            _ => None,
-        }
+            },
+            _ => return None,
+        })
     }
+}
+
+#[inline(always)]
+fn is_valid_reason(reason: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&reason.len())
+}
+
+#[inline(always)]
+fn read_reason<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
+    let length = read_varint(input)?.try_into().ok()?;
+    str::from_utf8(input.split_off(..length)?)
+        .ok()
+        .filter(|reason| is_valid_reason(reason))
+}
+
+#[inline(always)]
+fn read_quantity(input: &mut &[u8]) -> Option<QuantityId> {
+    read_varint(input)?.try_into().ok().map(QuantityId)
 }
 
 /// Returns the number of bytes that [`write_varint`] appends.
@@ -219,11 +389,11 @@ impl OperationReader<'_> {
     }
 }
 
-impl Iterator for OperationReader<'_> {
-    type Item = FlatOperation;
+impl<'a> Iterator for OperationReader<'a> {
+    type Item = FlatOperation<'a>;
 
     #[inline(always)]
-    fn next(&mut self) -> Option<FlatOperation> {
+    fn next(&mut self) -> Option<Self::Item> {
         let remaining_count = self.remaining_count.checked_sub(1)?;
         let operation = FlatOperation::read(&mut self.bytes)?;
         self.remaining_count = remaining_count;
@@ -295,6 +465,11 @@ impl<'a> ItemReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
         let key = CommandKey::default();
         Self { bytes, key }
+    }
+
+    /// Returns the items that have not been read.
+    pub fn get_remainder(&self) -> &'a [u8] {
+        self.bytes
     }
 
     /// Checks that all items were read.

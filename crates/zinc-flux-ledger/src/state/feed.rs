@@ -6,10 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::feed_overflow::{FeedOverflow, FeedSelection};
-use super::feed_queue::{EncodedEntry, EntryHeader, EntryQueue};
+use super::feed_queue::{EncodedEntry, EntryQueue};
 use crate::codec::write_value;
-use crate::command_batch::{Item, ItemReader, measure_varint, write_varint};
-use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_NAME_BYTES};
+use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES};
 use crate::record::FlatRunHeader;
 use crate::{
     AccountId, Balances, Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER,
@@ -39,50 +38,15 @@ impl Feed {
         self.evict_entries();
     }
 
-    /// Appends an entry for each flat command among `items`.
-    pub fn push_flat_run(&mut self, header: FlatRunHeader, items: &[u8]) {
-        // These are the fields of a `FeedEntry` that follow its sequence number.
-        let mut template = Vec::with_capacity(2 * MAX_NAME_BYTES);
-        write_value(&(header.unix_time_ms, header.tick), &mut template);
-        let key_offset = template.len();
-        write_value(&(CommandKey::default(), header.caller), &mut template);
-        let mut outcome = Vec::new();
-        let outputs = Vec::new();
-        write_value(&CommandOutcome::Applied { outputs }, &mut outcome);
-        let mut sequence = header.previous_sequence;
-        let entries = ItemReader::new(items).filter_map(|item| {
-            let Item::Flat(command) = item else {
-                return None;
-            };
-            sequence = sequence.wrapping_add(1);
-            let byte_count = measure_varint(sequence)
-                + template.len()
-                + command.operations.len()
-                + outcome.len();
-            let (sequence, template, outcome) = (sequence, &template, &outcome);
-            let write_bytes = move |chunk: &mut Vec<u8>| {
-                write_varint(sequence, chunk);
-                let key_offset = chunk.len() + key_offset;
-                chunk.extend_from_slice(template);
-                let key_bytes = command.key.0.to_be_bytes();
-                chunk[key_offset..][..key_bytes.len()].copy_from_slice(&key_bytes);
-                chunk.extend_from_slice(command.operations);
-                outcome.iter().for_each(|&byte| chunk.push(byte));
-            };
-            let header = EntryHeader {
-                sequence,
-                has_source_or_sink: false,
-                byte_count,
-            };
-            Some((header, write_bytes))
-        });
-        self.recent.push_entries(entries);
+    /// Appends an entry for each of the flat commands in `items`, which must be valid.
+    pub fn push_flat_run(&mut self, header: FlatRunHeader, items: &[u8], has_source_or_sink: bool) {
+        self.recent.push_run(header, items, has_source_or_sink);
         self.evict_entries();
     }
 
     fn evict_entries(&mut self) {
-        if self.overflow.is_none() {
-            self.recent.drop_plain_chunks(MAX_FEED_BYTES);
+        if self.overflow.is_none() && self.recent.drop_plain_entries(MAX_FEED_BYTES) {
+            return;
         }
         self.recent.evict_entries(MAX_FEED_BYTES, |evicted| {
             if evicted.has_source_or_sink {

@@ -1,21 +1,27 @@
 //! A queue of feed entries, in chunks that clones share until one of them writes.
 //!
-//! Invariant: every chunk holds at least one retained entry, and no entry spans chunks. An
+//! Invariant: no chunk is empty, and no entry spans chunks. An
 //! allocation per entry would take twice the memory, and a new leader would clone each one.
 
+mod runs;
+
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{DecodeError, Reader, write_integer};
+use crate::record::FlatRunHeader;
 
 /// Part of the format, because every replica must evict the same entries.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
 /// The capacity of a chunk, unless its first entry is larger.
 const CHUNK_BYTES: usize = 8 << 10;
+/// A chunk whose entries count this much against the limits is full, so that expanding it takes little time.
+const FULL_CHUNK_MEASURED_BYTES: usize = 20 << 10;
 /// The most bytes that two calls of `write_integer` use.
 const MAX_HEADER_BYTES: usize = 18;
 
@@ -27,37 +33,18 @@ pub(super) struct EncodedEntry<'a> {
     pub bytes: &'a [u8],
 }
 
-/// Describes an entry whose bytes are yet to be written.
-#[derive(Clone, Copy)]
-pub(super) struct EntryHeader {
-    pub sequence: u64,
-    pub has_source_or_sink: bool,
-    pub byte_count: usize,
-}
-
-#[inline(always)]
-fn write_entry_header(header: EntryHeader, chunk: &mut Vec<u8>) {
-    let flag = u64::from(header.has_source_or_sink);
-    write_integer(header.sequence, chunk);
-    write_integer((header.byte_count as u64) << 1 | flag, chunk);
-}
-
 impl<'a> EncodedEntry<'a> {
     fn measure_bytes(&self) -> usize {
         ENTRY_OVERHEAD_BYTES + self.bytes.len()
     }
 
     pub fn write_to_chunk(&self, chunk: &mut Vec<u8>) {
-        write_entry_header(self.get_header(), chunk);
+        write_integer(self.sequence, chunk);
+        write_integer(
+            (self.bytes.len() as u64) << 1 | u64::from(self.has_source_or_sink),
+            chunk,
+        );
         chunk.extend_from_slice(self.bytes);
-    }
-
-    fn get_header(&self) -> EntryHeader {
-        EntryHeader {
-            sequence: self.sequence,
-            has_source_or_sink: self.has_source_or_sink,
-            byte_count: self.bytes.len(),
-        }
     }
 
     pub fn read_from_chunk(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
@@ -71,9 +58,36 @@ impl<'a> EncodedEntry<'a> {
 }
 
 #[derive(Clone, Debug, Default)]
+struct ChunkContents {
+    bytes: Vec<u8>,
+    /// The ranges of `bytes` that hold parts of runs. All other bytes are entries.
+    run_ranges: Vec<Range<usize>>,
+    /// All entries, if there are runs and a reader has needed them. Most are evicted unread.
+    expanded_entries: OnceLock<Vec<u8>>,
+}
+
+impl ChunkContents {
+    fn get_entries(&self) -> &[u8] {
+        if self.run_ranges.is_empty() {
+            return &self.bytes;
+        }
+        self.expanded_entries.get_or_init(|| {
+            let (mut entries, mut offset) = (Vec::with_capacity(FULL_CHUNK_MEASURED_BYTES), 0);
+            for range in &self.run_ranges {
+                entries.extend_from_slice(&self.bytes[offset..range.start]);
+                runs::expand_part(&self.bytes[range.clone()], &mut entries);
+                offset = range.end;
+            }
+            entries.extend_from_slice(&self.bytes[offset..]);
+            entries
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 struct Chunk {
-    bytes: Arc<Vec<u8>>,
-    /// The offset of the first retained entry.
+    contents: Arc<ChunkContents>,
+    /// The offset of the first retained entry among the expanded ones.
     start_offset: usize,
     last_sequence: u64,
     /// The measured size of the entries that were pushed, evicted ones included.
@@ -81,14 +95,24 @@ struct Chunk {
     /// The number and the measured size of the retained entries.
     retained_count: usize,
     retained_bytes: usize,
+    /// Whether an entry may have one.
     has_source_or_sink: bool,
 }
 
 impl Chunk {
     fn iterate_entries(&self) -> impl Iterator<Item = EncodedEntry<'_>> {
-        let mut reader = Reader::new(&self.bytes[self.start_offset..]);
+        let mut reader = Reader::new(&self.contents.get_entries()[self.start_offset..]);
         std::iter::from_fn(move || EncodedEntry::read_from_chunk(&mut reader).ok())
     }
+}
+
+/// Describes entries that are about to be appended to one chunk.
+struct Addition {
+    max_stored_bytes: usize,
+    measured_bytes: usize,
+    entry_count: usize,
+    last_sequence: u64,
+    has_source_or_sink: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -96,16 +120,46 @@ pub(super) struct EntryQueue {
     chunks: VecDeque<Chunk>,
     entry_count: usize,
     byte_count: usize,
+    /// The shortest prefix of at least this size is evicted, although the fields above still count it.
+    /// It lies in the first chunk, which thus need not be expanded.
+    excess_bytes: usize,
 }
 
 impl EntryQueue {
     /// Returns the size that counts against the limits, which exceeds that of the encoding.
     pub fn measure_bytes(&self) -> usize {
-        self.byte_count
+        self.byte_count - self.measure_excess().1
+    }
+
+    /// Returns the number and the size of the evicted entries that the first chunk still has.
+    fn measure_excess(&self) -> (usize, usize) {
+        let mut entries = self.chunks.iter().flat_map(Chunk::iterate_entries);
+        let (mut entry_count, mut byte_count) = (0, 0);
+        while byte_count < self.excess_bytes
+            && let Some(entry) = entries.next()
+        {
+            entry_count += 1;
+            byte_count += entry.measure_bytes();
+        }
+        (entry_count, byte_count)
+    }
+
+    /// Iterates over the retained entries from the chunk at `chunk_index` on.
+    fn iterate_from_chunk(&self, chunk_index: usize) -> impl Iterator<Item = EncodedEntry<'_>> {
+        let excess_count = if chunk_index == 0 {
+            self.measure_excess().0
+        } else {
+            0
+        };
+        (self
+            .chunks
+            .range(chunk_index..)
+            .flat_map(Chunk::iterate_entries))
+        .skip(excess_count)
     }
 
     pub fn get_first_sequence(&self) -> Option<u64> {
-        Some(self.chunks.front()?.iterate_entries().next()?.sequence)
+        Some(self.iterate_from_chunk(0).next()?.sequence)
     }
 
     pub fn get_last_sequence(&self) -> Option<u64> {
@@ -113,64 +167,97 @@ impl EntryQueue {
     }
 
     pub fn push_entry(&mut self, entry: EncodedEntry) {
-        let write_bytes = |chunk: &mut Vec<u8>| chunk.extend_from_slice(entry.bytes);
-        self.push_entries(std::iter::once((entry.get_header(), write_bytes)));
+        let addition = Addition {
+            max_stored_bytes: MAX_HEADER_BYTES + entry.bytes.len(),
+            measured_bytes: entry.measure_bytes(),
+            entry_count: 1,
+            last_sequence: entry.sequence,
+            has_source_or_sink: entry.has_source_or_sink,
+        };
+        entry.write_to_chunk(&mut self.begin_addition(addition).bytes);
     }
 
-    /// Appends entries, each given by its header and by a function that appends its bytes.
-    #[inline]
-    pub fn push_entries(
-        &mut self,
-        mut entries: impl Iterator<Item = (EntryHeader, impl FnOnce(&mut Vec<u8>))>,
-    ) {
-        let has_capacity = |bytes: &[u8], header: &EntryHeader| {
-            bytes.len() + MAX_HEADER_BYTES + header.byte_count <= CHUNK_BYTES
-        };
-        let mut next_entry = entries.next();
-        while let Some((mut header, mut write_bytes)) = next_entry {
-            if !(self.chunks.back()).is_some_and(|chunk| has_capacity(&chunk.bytes, &header)) {
-                let capacity = CHUNK_BYTES.max(MAX_HEADER_BYTES + header.byte_count);
-                self.chunks.push_back(Chunk {
-                    bytes: Arc::new(Vec::with_capacity(capacity)),
-                    ..Chunk::default()
-                });
-            }
-            let chunk = self.chunks.back_mut().expect("chunks is not empty");
-            let bytes = Arc::make_mut(&mut chunk.bytes);
-            let (mut entry_count, mut byte_count) = (0, 0);
-            next_entry = loop {
-                write_entry_header(header, bytes);
-                write_bytes(bytes);
-                chunk.last_sequence = header.sequence;
-                chunk.has_source_or_sink |= header.has_source_or_sink;
-                entry_count += 1;
-                byte_count += ENTRY_OVERHEAD_BYTES + header.byte_count;
-                match entries.next() {
-                    Some(entry) if has_capacity(bytes, &entry.0) => (header, write_bytes) = entry,
-                    entry => break entry,
-                }
-            };
-            chunk.byte_count += byte_count;
-            chunk.retained_bytes += byte_count;
-            chunk.retained_count += entry_count;
-            self.byte_count += byte_count;
-            self.entry_count += entry_count;
+    /// Appends an entry for each of the flat commands in `items`, which must be valid.
+    pub fn push_run(&mut self, header: FlatRunHeader, items: &[u8], has_source_or_sink: bool) {
+        for part in runs::split_run(header, items) {
+            let contents = self.begin_addition(Addition {
+                max_stored_bytes: part.estimate_bytes(),
+                measured_bytes: part.measured_bytes,
+                entry_count: part.entry_count,
+                last_sequence: part.get_last_sequence(),
+                has_source_or_sink,
+            });
+            let start_offset = contents.bytes.len();
+            part.write_part(&mut contents.bytes);
+            contents.run_ranges.push(start_offset..contents.bytes.len());
         }
     }
 
-    /// Removes, without reading them, the oldest chunks that have no source or sink and that
-    /// [`evict_entries`](Self::evict_entries) would remove whole.
-    pub fn drop_plain_chunks(&mut self, max_byte_count: usize) {
+    /// Counts `addition`, and returns the contents to which the caller must append it.
+    #[inline]
+    fn begin_addition(&mut self, addition: Addition) -> &mut ChunkContents {
+        if !self.chunks.back().is_some_and(|chunk| {
+            chunk.contents.bytes.len() + addition.max_stored_bytes <= CHUNK_BYTES
+                && chunk.byte_count < FULL_CHUNK_MEASURED_BYTES
+        }) {
+            let contents = ChunkContents {
+                bytes: Vec::with_capacity(CHUNK_BYTES.max(addition.max_stored_bytes)),
+                ..ChunkContents::default()
+            };
+            self.chunks.push_back(Chunk {
+                contents: contents.into(),
+                ..Chunk::default()
+            });
+        }
+        let chunk = self.chunks.back_mut().expect("chunks is not empty");
+        chunk.last_sequence = addition.last_sequence;
+        chunk.has_source_or_sink |= addition.has_source_or_sink;
+        chunk.byte_count += addition.measured_bytes;
+        chunk.retained_bytes += addition.measured_bytes;
+        chunk.retained_count += addition.entry_count;
+        self.byte_count += addition.measured_bytes;
+        self.entry_count += addition.entry_count;
+        let contents = Arc::make_mut(&mut chunk.contents);
+        // A chunk that is read while it grows is expanded only once.
+        if let Some(entries) = contents.expanded_entries.take() {
+            contents.bytes = entries;
+            contents.run_ranges.clear();
+        }
+        contents
+    }
+
+    /// Evicts, without reading them, the oldest entries beyond `max_byte_count` in chunks that have no
+    /// source or sink. Returns whether nothing is left for [`evict_entries`](Self::evict_entries).
+    pub fn drop_plain_entries(&mut self, max_byte_count: usize) -> bool {
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| {
             !chunk.has_source_or_sink && self.byte_count - chunk.retained_bytes >= max_byte_count
         }) {
             self.byte_count -= chunk.retained_bytes;
             self.entry_count -= chunk.retained_count;
+            self.excess_bytes = 0;
         }
+        let is_skipped = self.chunks.len() > 1
+            && !self.chunks[0].has_source_or_sink
+            && !self.chunks[0].contents.run_ranges.is_empty();
+        if is_skipped {
+            self.excess_bytes =
+                (self.excess_bytes).max(self.byte_count.saturating_sub(max_byte_count));
+        }
+        is_skipped
     }
 
     /// Removes the oldest entries while the size exceeds `max_byte_count`.
     pub fn evict_entries(
+        &mut self,
+        max_byte_count: usize,
+        handle_evicted_entry: impl FnMut(EncodedEntry),
+    ) {
+        let excess_bytes = std::mem::take(&mut self.excess_bytes);
+        self.remove_entries(self.byte_count - excess_bytes, |_| ());
+        self.remove_entries(max_byte_count, handle_evicted_entry);
+    }
+
+    fn remove_entries(
         &mut self,
         max_byte_count: usize,
         mut handle_evicted_entry: impl FnMut(EncodedEntry),
@@ -178,15 +265,15 @@ impl EntryQueue {
         while self.byte_count > max_byte_count
             && let Some(chunk) = self.chunks.front_mut()
         {
-            let mut reader = Reader::new(&chunk.bytes[chunk.start_offset..]);
+            let entries = chunk.contents.get_entries();
+            let mut reader = Reader::new(&entries[chunk.start_offset..]);
             let entry = EncodedEntry::read_from_chunk(&mut reader).expect("no chunk is empty");
             self.entry_count -= 1;
             self.byte_count -= entry.measure_bytes();
             chunk.retained_count -= 1;
             chunk.retained_bytes -= entry.measure_bytes();
             handle_evicted_entry(entry);
-            chunk.start_offset =
-                entry.bytes.as_ptr_range().end.addr() - chunk.bytes.as_ptr().addr();
+            chunk.start_offset = entries.len() - reader.get_remainder().len();
             if reader.is_empty() {
                 self.chunks.pop_front();
             }
@@ -196,16 +283,15 @@ impl EntryQueue {
     /// Iterates over the entries whose sequence number exceeds `sequence`.
     pub fn iterate_after(&self, sequence: u64) -> impl Iterator<Item = EncodedEntry<'_>> {
         let chunk_index = (self.chunks).partition_point(|chunk| chunk.last_sequence <= sequence);
-        (self.chunks.range(chunk_index..))
-            .flat_map(Chunk::iterate_entries)
-            .skip_while(move |entry| entry.sequence <= sequence)
+        (self.iterate_from_chunk(chunk_index)).skip_while(move |entry| entry.sequence <= sequence)
     }
 }
 
 impl Serialize for EntryQueue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sequence = serializer.serialize_seq(Some(self.entry_count))?;
-        for entry in self.chunks.iter().flat_map(Chunk::iterate_entries) {
+        let mut sequence =
+            serializer.serialize_seq(Some(self.entry_count - self.measure_excess().0))?;
+        for entry in self.iterate_from_chunk(0) {
             sequence.serialize_element(&entry)?;
         }
         sequence.end()
@@ -239,6 +325,8 @@ impl<'de> Deserialize<'de> for EntryQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::command_batch::{FlatCommand, Item, write_item};
+    use crate::{Command, CommandKey, CommandOutcome, FeedEntry, Location, Operation, QuantityId};
 
     /// The fields of an entry in a snapshot of format version 1.
     type OwnedEntry = (u64, bool, Vec<u8>);
@@ -295,6 +383,99 @@ mod tests {
     }
 
     #[test]
+    fn runs_are_read_and_evicted_like_their_entries() {
+        const MAX_BYTES: usize = 100_000;
+        let mut random = fastrand::Rng::with_seed(2);
+        let (mut queue, mut expected, mut sequence) =
+            (EntryQueue::default(), EntryQueue::default(), 0);
+        let mut skip_count = 0;
+        for round in 0..400 {
+            let header = FlatRunHeader {
+                previous_sequence: sequence,
+                unix_time_ms: random.u64(..),
+                tick: round,
+                caller: &"caller"[..random.usize(..6)],
+            };
+            let (mut items, mut previous_key, mut has_source) = (Vec::new(), None, false);
+            for _ in 0..random.usize(1..300) {
+                let (to, quantity, amount) = (Location::Cell(random.u32(..)), QuantityId(1), round);
+                let operation = match random.u16(..2000) {
+                    0 => Operation::Source {
+                        to,
+                        quantity,
+                        amount,
+                        reason: "quest".to_owned(),
+                    },
+                    _ => Operation::Move {
+                        from: to,
+                        to,
+                        quantity,
+                        amount,
+                    },
+                };
+                sequence += 1;
+                let entry = FeedEntry {
+                    sequence,
+                    unix_time_ms: header.unix_time_ms,
+                    tick: round,
+                    command: Command {
+                        key: CommandKey(u128::from(sequence + sequence / 7)),
+                        caller: header.caller.to_owned(),
+                        operations: vec![operation],
+                    },
+                    outcome: CommandOutcome::Applied {
+                        outputs: Vec::new(),
+                    },
+                };
+                let (key, operations) = (
+                    entry.command.key,
+                    &postcard::to_stdvec(&entry.command.operations).unwrap(),
+                );
+                write_item(
+                    previous_key.replace(key),
+                    Item::Flat(FlatCommand { key, operations }),
+                    &mut items,
+                );
+                let has_source_or_sink = entry.command.changes_totals(&entry.outcome);
+                has_source |= has_source_or_sink;
+                let bytes = &postcard::to_stdvec(&entry).unwrap();
+                expected.push_entry(EncodedEntry {
+                    sequence,
+                    has_source_or_sink,
+                    bytes,
+                });
+            }
+            queue.push_run(header, &items, has_source);
+            // A feed with a reader needs every evicted entry, and any other only its sources.
+            let has_reader = round % 40 > 30;
+            let is_skipped = !has_reader && queue.drop_plain_entries(MAX_BYTES);
+            skip_count += usize::from(queue.excess_bytes > 0);
+            let [evicted, expected_evicted] = [(&mut queue, is_skipped), (&mut expected, false)]
+                .map(|(queue, is_skipped)| {
+                    let mut entries = Vec::new();
+                    if !is_skipped {
+                        queue.evict_entries(MAX_BYTES, |entry| entries.push(to_owned_entry(entry)));
+                    }
+                    entries.retain(|entry| has_reader || entry.1);
+                    entries
+                });
+            assert_eq!(evicted, expected_evicted, "round {round}");
+            if random.u8(..3) == 0 {
+                assert_eq!(queue.measure_bytes(), expected.measure_bytes());
+                assert_eq!(queue.get_first_sequence(), expected.get_first_sequence());
+                assert_eq!(postcard::to_stdvec(&queue), postcard::to_stdvec(&expected));
+                let after_sequence = sequence.saturating_sub(random.u64(..1500));
+                assert!(
+                    queue
+                        .iterate_after(after_sequence)
+                        .eq(expected.iterate_after(after_sequence))
+                );
+            }
+        }
+        assert!(skip_count > 100, "skip_count {skip_count}");
+    }
+
+    #[test]
     fn capacity_stays_near_the_size_of_small_entries() {
         let mut queue = EntryQueue::default();
         for sequence in 1..100_000 {
@@ -306,7 +487,7 @@ mod tests {
             queue.evict_entries(1_000_000, |_| ());
         }
         let chunks = queue.chunks.iter();
-        let capacity: usize = chunks.map(|chunk| chunk.bytes.capacity()).sum();
+        let capacity: usize = chunks.map(|chunk| chunk.contents.bytes.capacity()).sum();
         assert_eq!(queue.entry_count, 10_000);
         assert!(capacity < 600_000, "capacity {capacity}");
     }

@@ -21,9 +21,13 @@ struct Totals {
 pub(crate) struct ReasonTable(BTreeMap<String, BTreeMap<QuantityId, Totals>>);
 
 impl ReasonTable {
+    pub fn contains_reason(&self, reason: &str) -> bool {
+        self.0.contains_key(reason)
+    }
+
     /// Refuses a new `reason` once the table is full.
     pub fn check_capacity(&self, reason: &str) -> Result<(), Refusal> {
-        if self.0.contains_key(reason) {
+        if self.contains_reason(reason) {
             return Ok(());
         }
         check_limit("the reason count", self.0.len() + 1, MAX_REASON_COUNT)

@@ -9,9 +9,7 @@ use crate::codec::{Reader, check_field};
 use crate::command_batch::{Item, ItemReader};
 use crate::record::{CommandEntry, LoggedCommand};
 use crate::state::{Effect, Payload, measure_entry};
-use crate::{
-    AccountId, CommandOutcome, FeedEntry, FlatOperation, Location, Message, Operation, RegionId,
-};
+use crate::{AccountId, CommandOutcome, FeedEntry, Location, Message, Operation, RegionId};
 
 /// The regions to which the effects of one entry have sent deliveries.
 type Receivers = SmallVec<[RegionId; 4]>;
@@ -54,12 +52,17 @@ impl RecordCheck<'_> {
                 break;
             };
             for operation in command.list_operations() {
-                if let FlatOperation::Move {
-                    from, to, quantity, ..
-                } = operation
-                    && matches!((from, to), (Location::Cell(_), _) | (_, Location::Cell(_)))
+                operation.visit_locations(
+                    |_| (),
+                    |quantity, _| self.field_totals.mark_written(quantity.0.into()),
+                );
+                if let Some((reason, _)) =
+                    operation.get_writes().ok().and_then(|writes| writes.reason)
                 {
-                    self.field_totals.mark_written(quantity.0.into());
+                    check_entry(
+                        self.state.reasons.contains_reason(reason),
+                        "a new reason in a run",
+                    )?;
                 }
             }
         }

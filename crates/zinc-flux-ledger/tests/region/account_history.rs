@@ -109,8 +109,21 @@ fn flat_commands_yield_the_entries_of_general_ones() {
         quantity: ORE,
         amount,
     };
-    let commands = Vec::from_iter((0..400).map(|number| match number % 3 {
+    let destroy_ore = Operation::Sink {
+        from: Location::Account(PLAYER),
+        quantity: ORE,
+        amount: 1,
+        reason: "repair".to_owned(),
+    };
+    let commands = Vec::from_iter((0..400).map(|number| match number % 5 {
         0 => build_command(number, &[mine_ore(number as u32 % 8, 3)]),
+        1 => build_command(
+            number,
+            &[
+                create_ore(Location::Account(FRIEND), 2),
+                destroy_ore.clone(),
+            ],
+        ),
         _ => build_command(number, &[pay_friend(number % 4), mine_ore(1, 1)]),
     }));
     let [flat_chunk, general_chunk] = [true, false].map(|is_flat| {

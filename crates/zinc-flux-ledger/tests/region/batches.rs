@@ -43,14 +43,26 @@ fn draw_operation(random: &mut Rng) -> Operation {
     };
     let quantity = QuantityId(random.u16(..=200) / 100);
     let amount = random.u64(..) >> random.u32(23..64);
+    // The empty reason is invalid, and a rare one is new to the region.
+    let reason = match random.u8(..) {
+        0 => String::new(),
+        1 => format!("event {}", random.u8(..)),
+        _ => "quest".to_owned(),
+    };
     match random.u8(..100) {
-        0 => Operation::Source {
+        10..16 => Operation::Source {
             to: draw_location(random, 5),
             quantity,
             amount,
-            reason: "quest".to_owned(),
+            reason,
         },
-        1..10 => Operation::RequireAccount {
+        16..20 => Operation::Sink {
+            from: draw_location(random, 5),
+            quantity,
+            amount,
+            reason,
+        },
+        0..10 => Operation::RequireAccount {
             account: draw_account(random),
         },
         _ => Operation::Move {

@@ -110,7 +110,7 @@ fn find_quantity(name: &[u8]) -> Option<QuantityId> {
     (name == b"ore").then_some(QuantityId(3))
 }
 
-fn convert_to_flat(operation: &Operation) -> Option<FlatOperation> {
+fn convert_to_flat(operation: &Operation) -> Option<FlatOperation<'_>> {
     let convert_location = |location| match location {
         Location::Cell(cell) => ledger::Location::Cell(cell),
         Location::Account(account) => ledger::Location::Account(AccountId(account.0)),
@@ -127,6 +127,28 @@ fn convert_to_flat(operation: &Operation) -> Option<FlatOperation> {
             quantity: find_quantity(quantity.as_bytes())?,
             amount: amount.0,
         }),
+        Operation::Source {
+            to,
+            ref quantity,
+            amount,
+            ref reason,
+        } => Some(FlatOperation::Source {
+            to: convert_location(to),
+            quantity: find_quantity(quantity.as_bytes())?,
+            amount: amount.0,
+            reason,
+        }),
+        Operation::Sink {
+            from,
+            ref quantity,
+            amount,
+            ref reason,
+        } => Some(FlatOperation::Sink {
+            from: convert_location(from),
+            quantity: find_quantity(quantity.as_bytes())?,
+            amount: amount.0,
+            reason,
+        }),
         Operation::RequireAccount { account } => Some(FlatOperation::RequireAccount {
             account: AccountId(account.0),
         }),
@@ -136,7 +158,8 @@ fn convert_to_flat(operation: &Operation) -> Option<FlatOperation> {
 
 /// Checks that the decoder of flat commands agrees with the general one.
 fn compare_decoders(body: &[u8]) {
-    let expected = decode_command(body, Vec::new()).ok().and_then(|command| {
+    let command = decode_command(body, Vec::new()).ok();
+    let expected = command.as_ref().and_then(|command| {
         let operations: Vec<_> = command
             .operations
             .iter()

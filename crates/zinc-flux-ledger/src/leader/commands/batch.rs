@@ -1,7 +1,7 @@
 //! Checks and executes the commands of a batch.
 //!
 //! Invariant: every command gets the result of [`RegionLeader::execute_command`]. A run only takes the
-//! new flat commands that are applied without creating an account, and leaves all others to that.
+//! new flat commands that are applied without creating an account or a reason, and leaves all others to that.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -34,6 +34,11 @@ impl RegionState {
 }
 
 impl RegionLeader {
+    /// Like [`RegionState::list_slow_commands`], uncommitted changes included.
+    pub fn list_slow_commands(&self, batch: &CommandBatch) -> Vec<usize> {
+        self.logged.list_slow_commands(batch)
+    }
+
     /// Adds the accounts that the commands of `batch` lack to `accounts`, and returns how many commands
     /// lack one. It loads the other accounts into the CPU cache, for the execution.
     pub fn collect_missing_batch_accounts(
@@ -168,7 +173,7 @@ impl RegionLeader {
                     break;
                 }
             }
-            if !(self.logged).execute_flat_command(command, &mut self.fields, &mut self.undo_log) {
+            if !(self.logged).execute_flat_command(command, &mut self.fields) {
                 break;
             }
             keys.push_command(command);

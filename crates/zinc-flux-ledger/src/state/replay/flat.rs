@@ -5,7 +5,7 @@
 use smallvec::SmallVec;
 
 use crate::codec::check_field;
-use crate::command_batch::{FlatCommand, Item, ItemReader};
+use crate::command_batch::{FlatCommand, FlatWrites, Item, ItemReader};
 use crate::fields::{FieldStore, LoggedFields};
 use crate::record::FlatRunHeader;
 use crate::sign::Sign;
@@ -18,58 +18,119 @@ use crate::{AccountId, FlatOperation, Location, QuantityId};
 /// The locations of about this many writes are loaded together, so that their cache misses overlap.
 const GROUP_LENGTH: usize = 128;
 
-/// Returns the debit and the credit of `operation`, if it is a move.
 #[inline(always)]
-fn list_writes(operation: FlatOperation) -> Option<[BalanceWrite; 2]> {
-    let FlatOperation::Move {
-        from,
-        to,
-        quantity,
-        amount,
-    } = operation
-    else {
-        return None;
-    };
-    let create_write = |location, sign| BalanceWrite {
+fn create_write(writes: FlatWrites, location: Location, sign: Sign) -> BalanceWrite {
+    BalanceWrite {
         location,
-        quantity,
+        quantity: writes.quantity,
         sign,
-        amount,
-    };
-    Some([
-        create_write(from, Sign::Debit),
-        create_write(to, Sign::Credit),
-    ])
+        amount: writes.amount,
+    }
 }
 
 impl RegionState {
-    /// Executes `command` on a leader. Returns `false`, with no effect, if an operation is refused or
-    /// would create an account. `undo_log` only provides memory.
+    /// Executes `command` on a leader. Returns `false`, with no effect, if an operation is refused, or
+    /// would create an account or a reason.
     #[inline]
     pub(crate) fn execute_flat_command(
         &mut self,
         command: FlatCommand,
         fields: &mut FieldStore,
-        undo_log: &mut Vec<Undo>,
     ) -> bool {
-        let undo_length = undo_log.len();
-        let is_applied = command.list_operations().all(|operation| {
-            if let FlatOperation::RequireAccount { account } = operation {
-                return self.accounts.holds_account(account);
+        // No flat command creates or removes an account, so a write of one also proves that it exists.
+        let (mut required_account, mut write_count, mut has_reason) = (None, 0, false);
+        let mut is_applied = true;
+        for operation in command.list_operations() {
+            match operation.get_writes() {
+                Ok(writes) => {
+                    if let Some((reason, _)) = writes.reason {
+                        has_reason = true;
+                        is_applied = self.reasons.contains_reason(reason);
+                    }
+                    writes.visit_writes(
+                        #[inline(always)]
+                        |location, sign| {
+                            required_account
+                                .take_if(|account| location == Location::Account(*account));
+                            is_applied = is_applied
+                                && self.execute_write(create_write(writes, location, sign), fields);
+                            write_count += usize::from(is_applied);
+                        },
+                    );
+                }
+                Err(account) => {
+                    let previous_account = required_account.replace(account);
+                    is_applied = previous_account.is_none_or(|id| self.accounts.holds_account(id));
+                }
             }
-            let mut apply_write = |write| {
-                let result = self.write_balance(write, Some(fields), &mut Imbalance::default());
-                result.map(|undo| undo_log.push(undo)).is_ok()
-            };
-            list_writes(operation)
-                .is_some_and(|[debit, credit]| apply_write(debit) && apply_write(credit))
-        });
-        if is_applied {
-            undo_log.truncate(undo_length);
-        } else {
-            (undo_log.drain(undo_length..).rev()).for_each(|undo| self.revert_write(undo, fields));
+            if !is_applied {
+                break;
+            }
         }
-        is_applied
+        if !is_applied || required_account.is_some_and(|id| !self.accounts.holds_account(id)) {
+            self.revert_flat_writes(command, write_count, fields);
+            return false;
+        }
+        if has_reason {
+            (command
+                .list_operations()
+                .flat_map(FlatOperation::get_writes))
+            .for_each(|writes| self.add_reason_total(writes));
+        }
+        true
+    }
+
+    /// Returns whether `write` was applied.
+    #[inline(always)]
+    fn execute_write(&mut self, write: BalanceWrite, fields: &mut FieldStore) -> bool {
+        let result = self.write_balance(write, Some(fields), &mut Imbalance::default());
+        // The undo of a balance owns no memory, and its destructor is not inlined.
+        result.map(std::mem::forget).is_ok()
+    }
+
+    /// Reverts the first `write_count` writes of `command`.
+    #[cold]
+    fn revert_flat_writes(
+        &mut self,
+        command: FlatCommand,
+        write_count: usize,
+        fields: &mut FieldStore,
+    ) {
+        let mut inverse_writes = Vec::new();
+        for writes in command
+            .list_operations()
+            .flat_map(FlatOperation::get_writes)
+        {
+            writes.visit_writes(|location, sign| {
+                inverse_writes.push(create_write(writes, location, sign.invert()))
+            });
+        }
+        for &write in inverse_writes[..write_count].iter().rev() {
+            let BalanceWrite {
+                quantity,
+                sign,
+                amount,
+                ..
+            } = write;
+            match write.location {
+                Location::Cell(cell) => fields.write_cell(quantity.0.into(), cell, sign, amount),
+                Location::Account(id) => {
+                    let account = self
+                        .accounts
+                        .get_account(id)
+                        .expect("the account was written");
+                    let (balance, _) = sign.apply(account.get_balance(quantity), amount);
+                    self.accounts.restore_balance(id, quantity, balance);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn add_reason_total(&mut self, writes: FlatWrites) {
+        if let Some((reason, sign)) = writes.reason {
+            (self.reasons).add_total(reason, writes.quantity, sign, writes.amount.into());
+        }
     }
 
     /// Applies the run with `header` and `items` on a replica.
@@ -82,6 +143,7 @@ impl RegionState {
         let (mut reader, mut command_count) = (ItemReader::new(items), 0);
         let (mut keys, mut writes) = (KeyRun::default(), WriteGroup::default());
         writes.balances = self.begin_recorded_run(items);
+        let mut has_reason = false;
         for item in &mut reader {
             let Item::Flat(command) = item else {
                 return Ok(check_field(false, "general item at index", command_count)?);
@@ -92,7 +154,11 @@ impl RegionState {
             keys.push_command(command);
             let mut operations = command.list_operations();
             for operation in &mut operations {
-                writes.push_operation(operation, &self.fields);
+                if let Ok(operation_writes) = operation.get_writes() {
+                    writes.push_writes(operation_writes, &self.fields);
+                    has_reason |= operation_writes.reason.is_some();
+                    self.add_reason_total(operation_writes);
+                }
             }
             operations.check_end()?;
             if writes.account_writes.len() + writes.cell_writes.len() >= GROUP_LENGTH {
@@ -106,7 +172,7 @@ impl RegionState {
         if let Some(balances) = writes.balances {
             self.record_flat_run((header, items), balances);
         }
-        self.feed.push_flat_run(header, items);
+        self.feed.push_flat_run(header, items, has_reason);
         self.command_count = (header.previous_sequence).wrapping_add(command_count as u64);
         summary.command_count += command_count;
         Ok(())
@@ -117,11 +183,8 @@ impl RegionState {
         let accounts = writes.account_writes.iter().map(|write| write.location);
         self.accounts.get_table().prefetch_slots(accounts.clone());
         for write in &writes.cell_writes {
-            self.write_balance(
-                write.convert(Location::Cell),
-                None,
-                &mut Imbalance::default(),
-            )?;
+            let write = write.convert(Location::Cell);
+            std::mem::forget(self.write_balance(write, None, &mut Imbalance::default())?);
         }
         accounts.for_each(|account| _ = self.accounts.get_table().prefetch_account(account));
         for write in &writes.account_writes {
@@ -132,9 +195,11 @@ impl RegionState {
                 write.sign,
                 write.amount,
             )?;
-            if let (Some(balances), Undo::Balance { balance, .. }) = (&mut writes.balances, undo) {
+            if let (Some(balances), &Undo::Balance { balance, .. }) = (&mut writes.balances, &undo)
+            {
                 balances.push_balance(write.sign.apply(balance, write.amount).0);
             }
+            std::mem::forget(undo);
         }
         writes.cell_writes.clear();
         writes.account_writes.clear();
@@ -182,20 +247,23 @@ struct WriteGroup {
 }
 
 impl WriteGroup {
-    /// Adds the writes of `operation`, and starts loading its cells from `fields`.
+    /// Adds `writes`, and starts loading their cells from `fields`.
     #[inline(always)]
-    fn push_operation(&mut self, operation: FlatOperation, fields: &LoggedFields) {
-        let Some(writes) = list_writes(operation) else {
-            return;
-        };
-        for write in writes {
-            match write.location {
-                Location::Account(account) => self.account_writes.push(Write::new(account, write)),
-                Location::Cell(cell) => {
-                    fields.prefetch_cell(write.quantity, cell);
-                    self.cell_writes.push(Write::new(cell, write));
+    fn push_writes(&mut self, writes: FlatWrites, fields: &LoggedFields) {
+        writes.visit_writes(
+            #[inline(always)]
+            |location, sign| {
+                let write = create_write(writes, location, sign);
+                match location {
+                    Location::Account(account) => {
+                        self.account_writes.push(Write::new(account, write))
+                    }
+                    Location::Cell(cell) => {
+                        fields.prefetch_cell(write.quantity, cell);
+                        self.cell_writes.push(Write::new(cell, write));
+                    }
                 }
-            }
-        }
+            },
+        );
     }
 }

@@ -11,8 +11,6 @@ use super::parser::parse_moves;
 pub(super) struct FlatDecoder {
     /// A prefix of the registry, which is append-only.
     quantity_ids: FxHashMap<Box<[u8]>, QuantityId>,
-    /// Those of the latest command.
-    pub operations: Vec<FlatOperation>,
 }
 
 impl FlatDecoder {
@@ -22,19 +20,19 @@ impl FlatDecoder {
         }
     }
 
-    /// Returns the region and the key of the command in `body`, if it is flat and valid.
+    /// Returns the region and the key of the command in `body`, if it is flat and valid, and
+    /// replaces `operations` with its own.
     #[inline]
-    pub fn decode_command(
-        &mut self,
+    pub fn decode_command<'a>(
+        &self,
         encoding: StreamEncoding,
-        body: &[u8],
+        body: &'a [u8],
+        operations: &mut Vec<FlatOperation<'a>>,
     ) -> Option<(u32, CommandKey)> {
         let find_quantity = |name: &[u8]| self.quantity_ids.get(name).copied();
         match encoding {
-            StreamEncoding::Binary => {
-                binary::decode_flat_command(body, find_quantity, &mut self.operations)
-            }
-            StreamEncoding::JsonLines => parse_moves(body, find_quantity, &mut self.operations),
+            StreamEncoding::Binary => binary::decode_flat_command(body, find_quantity, operations),
+            StreamEncoding::JsonLines => parse_moves(body, find_quantity, operations),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply, binary};
 use zinc_flux_cluster::RequestError;
-use zinc_flux_ledger::{Command, CommandKey, RegionId};
+use zinc_flux_ledger::{Command, CommandKey, FlatOperation, RegionId};
 
 use super::StreamEncoding;
 use super::batches::{BatchBuilder, Flow};
@@ -196,6 +196,8 @@ impl Input {
         let mut refusals = BTreeMap::<Option<u32>, (ApiError, Vec<u64>)>::new();
         let mut decoded_count = 0;
         let (mut rest, mut operations) = (self.bytes.as_slice(), Vec::new());
+        let mut flat_operations = Vec::new();
+        let permits_sources = self.session.has_scope(Scope::SourceSink);
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
         self.has_messages = false;
@@ -237,9 +239,13 @@ impl Input {
                 command_count: 1,
                 ..Window::default()
             };
-            let flat_command =
-                (body.len() <= MAX_BODY_BYTES).then(|| decoder.decode_command(self.encoding, body));
-            let message = match flat_command.flatten() {
+            let flat_command = (body.len() <= MAX_BODY_BYTES)
+                .then(|| decoder.decode_command(self.encoding, body, &mut flat_operations))
+                .flatten()
+                .filter(|_| {
+                    permits_sources || !flat_operations.iter().any(FlatOperation::changes_totals)
+                });
+            let message = match flat_command {
                 Some((region, key)) => DecodedMessage::Flat(region, key),
                 None => match self.decode_message(body, &mut operations, &mut size) {
                     Ok(message) => message,
@@ -275,7 +281,7 @@ impl Input {
             };
             match message {
                 DecodedMessage::Flat(_, key) => {
-                    flow.push_operations(key, &decoder.operations, address)
+                    flow.push_operations(key, &flat_operations, address)
                 }
                 DecodedMessage::General(_, command) => flow.push_command(command, address),
                 DecodedMessage::UnknownQuantity(command) => {
@@ -356,7 +362,7 @@ impl Input {
 }
 
 enum DecodedMessage {
-    /// Its operations are in the decoder.
+    /// Its operations are in a buffer of the caller.
     Flat(u32, CommandKey),
     General(u32, Command),
     UnknownQuantity(api::Command),
