@@ -69,14 +69,14 @@ pub use leader::{
 };
 pub use quantity::{CheckpointMode, QuantityDefinition};
 pub use state::{
-    AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence, AccountState,
-    AccountTable, AccountTrace, AppliedRecord, Arrival, BorderState, Cut, CutError, CutMarker,
-    DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts, FeedSelection, FrozenFeeds,
-    FrozenHistory, HaltCause, HistoryAction, HistoryBacklog, HistoryContext, HistoryReceipts,
-    HistorySelection, KnownAccount, LazyReport, LazySnapshot, Lease, LinkCounters, MergePayload,
-    Message, MessageKind, MessageScan, MigrationError, Occupancy, PackedAccounts, ParcelId,
-    ReconcileError, RecordError, RegionOutline, RegionPhase, RegionState, Removal, RetentionLimits,
-    SettledCut, StateSource, StepPosition, StreamId,
+    AccountDamage, AccountImport, AccountMemory, AccountPager, AccountPointer, AccountPresence,
+    AccountState, AccountTable, AccountTrace, AppliedRecord, Arrival, BorderState, Cut, CutError,
+    CutMarker, DamagedState, DeliveryBatch, DeliveryReceipt, Direction, EvictedAccounts,
+    FeedSelection, FrozenFeeds, FrozenHistory, HaltCause, HistoryAction, HistoryBacklog,
+    HistoryContext, HistoryReceipts, HistorySelection, KnownAccount, LazyReport, LazySnapshot,
+    Lease, LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError,
+    Occupancy, PackedAccounts, ParcelId, ReconcileError, RecordError, RegionOutline, RegionPhase,
+    RegionState, Removal, RetentionLimits, SettledCut, StateSource, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

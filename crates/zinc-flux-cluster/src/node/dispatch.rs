@@ -204,6 +204,7 @@ impl NodeCore {
             Requester::RecoveryReporter => {
                 (self.regions.recovery_reporter).handle_response(id, &result)
             }
+            Requester::StateRepair => self.regions.state_repair.handle_response(id, result),
             Requester::Shard(shard) => self.shards.handle_response(context, shard, id, result),
         }
     }

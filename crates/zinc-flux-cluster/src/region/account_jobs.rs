@@ -13,8 +13,11 @@ use zinc_flux_storage::BlobStore;
 
 use super::background_job::JobClass;
 use super::segment_jobs::SegmentJob;
+use super::state_repair::DamageScan;
 use crate::context::Context;
-use crate::message::{ReadResult, RegionResponse, Response, get_group_id};
+use crate::message::{
+    ControlError, ReadResult, RegionResponse, RequestError, Response, get_group_id,
+};
 use crate::request::ReplyTo;
 
 /// The states that one job reads in turn. Further ones go to other jobs, which may run in parallel.
@@ -101,6 +104,7 @@ pub(super) enum AccountJob {
     Pack(Vec<PackedRegion>, Option<BlobStore>),
     Drop(Vec<Box<dyn Send>>),
     Segments(SegmentJob),
+    ScanDamage(Box<DamageScan>),
 }
 
 impl AccountJob {
@@ -120,7 +124,7 @@ impl AccountJob {
         match self {
             Self::Load(_) => JobClass::Load,
             Self::Recount(_) | Self::Drop(_) => JobClass::State,
-            Self::Pack(..) => JobClass::Bulk,
+            Self::Pack(..) | Self::ScanDamage(_) => JobClass::Bulk,
             Self::Segments(job) => job.get_class(),
         }
     }
@@ -140,6 +144,7 @@ impl AccountJob {
             Self::Pack(regions, store) => pack_regions(regions, store.take()),
             Self::Drop(values) => values.clear(),
             Self::Segments(job) => job.run(),
+            Self::ScanDamage(scan) => scan.run(),
         }
     }
 }
@@ -164,6 +169,20 @@ fn pack_regions(regions: &mut [PackedRegion], store: Option<BlobStore>) {
 pub(super) fn report_damaged_state(context: &mut Context, region: RegionId, error: &BlobError) {
     tracing::error!(region = region.0, %error, "the state of an account is unreadable");
     context.replication.report_damage(get_group_id(region));
+}
+
+/// Returns the result of a request that needs an unreadable blob, if no other replica could answer a retry.
+pub(super) fn find_damage_error(
+    context: &Context,
+    region: RegionId,
+    error: &BlobError,
+) -> Option<RequestError> {
+    context.config.seed_peers.is_empty().then(|| {
+        ControlError::Conflict(format!(
+            "region {region} is damaged, and has no other replica ({error}); restore a backup, or run `zinc-flux salvage`"
+        ))
+        .into()
+    })
 }
 
 pub(super) fn send_cut(context: &mut Context, report: &LazyReport, reader: CutReader) {

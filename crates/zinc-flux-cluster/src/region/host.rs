@@ -23,6 +23,7 @@ use super::leadership::Leadership;
 use super::prefetch::{MAX_LINK_COUNT, prefetch_links, prefetch_regions};
 use super::replica::{NodeCondition, Replica, SharedResources};
 use super::replica_set::ReplicaSet;
+use super::state_repair::StateRepair;
 use super::takeover::{LargeRegions, MAX_VALUE_COUNT, count_values};
 use super::tick::{Checkout, Checkouts, RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use crate::context::Context;
@@ -48,6 +49,7 @@ pub(crate) struct RegionHost {
     pub(crate) frame_clock: FrameClock,
     pub(crate) departure_reporter: DepartureReporter,
     pub(crate) recovery_reporter: RecoveryReporter,
+    pub(crate) state_repair: StateRepair,
     large_regions: LargeRegions,
     /// Stored histories whose replica has not been loaded yet.
     recovered_failures: BTreeMap<RegionId, FailureHistory>,

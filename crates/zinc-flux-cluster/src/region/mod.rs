@@ -43,6 +43,7 @@ mod server;
 mod snapshot_jobs;
 mod state_gate;
 mod state_jobs;
+mod state_repair;
 mod status;
 mod takeover;
 mod tick;

@@ -77,7 +77,9 @@ impl SnapshotJob {
                 context
                     .replication
                     .report_damage(crate::message::get_group_id(region));
-                context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
+                let error = super::account_jobs::find_damage_error(context, region, &error)
+                    .unwrap_or(RequestError::CutEvicted { region, epoch });
+                context.respond(reply_to, Err(error));
             }
             (SnapshotUse::Host(region, packed), _) => {
                 if packed.get() == Some(&None) {

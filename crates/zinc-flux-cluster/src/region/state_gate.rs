@@ -136,6 +136,11 @@ impl StateGate {
         })
     }
 
+    /// Lets the parked requests run, although their states may be on disk.
+    pub fn release_requests(&mut self) {
+        (self.parked_requests.iter_mut()).for_each(|parked| parked.states.clear());
+    }
+
     /// Removes the parked requests, and returns their origins.
     pub fn take_origins(&mut self) -> impl Iterator<Item = ReplyTo> + use<> {
         (self.parked_cost, self.evacuation) = Default::default();

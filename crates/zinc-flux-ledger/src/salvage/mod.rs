@@ -131,6 +131,10 @@ pub enum AdjustmentCause {
         account: AccountId,
         receiver: RegionId,
     },
+    #[error(
+        "the stored entries of account {account} are unreadable, and were deleted; its balances and offers remain"
+    )]
+    LostAccountState { account: AccountId },
     #[error("offer {offer} of account {account} exists nowhere, and ends as offer_lost")]
     LostOffer { account: AccountId, offer: OfferId },
     #[error("it has no replica, and restarts empty")]

@@ -234,11 +234,11 @@ impl Deliveries {
         (self.outbox.values_mut()).flat_map(|queue| &mut queue.deliveries)
     }
 
-    /// The caller must not change an account's size or units.
-    pub fn list_pending_accounts_mut(&mut self) -> impl Iterator<Item = &mut Account> {
+    /// The caller must not change an account's units, and must recount the bytes if it changes its size.
+    pub fn list_pending_accounts_mut(&mut self) -> impl Iterator<Item = (AccountId, &mut Account)> {
         self.list_pending_mut()
             .filter_map(|delivery| match &mut delivery.payload {
-                Payload::Account(_, account) => Some(account),
+                Payload::Account(id, account) => Some((*id, account)),
                 Payload::Message(_) => None,
             })
     }

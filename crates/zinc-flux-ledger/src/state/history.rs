@@ -178,7 +178,8 @@ impl RegionState {
                 parcel.state_version = version;
                 &mut parcel.account
             });
-        for account in parcel_accounts.chain(self.deliveries.list_pending_accounts_mut()) {
+        let delivered_accounts = self.deliveries.list_pending_accounts_mut();
+        for account in parcel_accounts.chain(delivered_accounts.map(|(_, account)| account)) {
             let entries = account.state.values_mut();
             for entry in entries.filter(|entry| entry.version > start.state_version) {
                 entry.version = version;

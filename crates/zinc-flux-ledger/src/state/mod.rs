@@ -12,6 +12,7 @@ mod apply;
 mod arrivals;
 mod contents;
 mod cut;
+mod damage;
 mod deliveries;
 mod departures;
 mod dispatch;
@@ -52,7 +53,8 @@ use std::collections::BTreeMap;
 pub use account_history::{FrozenHistory, HistoryAction, HistoryBacklog, HistorySelection};
 pub use account_import::AccountImport;
 pub use account_table::{
-    AccountMemory, AccountState, AccountTable, EvictedAccounts, PackedAccounts,
+    AccountDamage, AccountMemory, AccountState, AccountTable, DamagedState, EvictedAccounts,
+    PackedAccounts,
 };
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;

@@ -543,7 +543,7 @@ impl RegionState {
         Ok(())
     }
 
-    fn recount_bytes(&mut self) {
+    pub(super) fn recount_bytes(&mut self) {
         self.deliveries.recount_bytes();
         self.held_messages.recount_bytes();
         for link in &mut self.links {

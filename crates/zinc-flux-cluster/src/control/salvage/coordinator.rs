@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zinc_flux_blob::{Blob, BlobReference};
-use zinc_flux_ledger::salvage::{AdjustmentCause, ReconcileLogsError, RegionLog};
-use zinc_flux_ledger::{RegionId, WorldId};
+use zinc_flux_ledger::salvage::{Adjustment, AdjustmentCause, ReconcileLogsError, RegionLog};
+use zinc_flux_ledger::{AccountId, RegionId, WorldId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::message::{NodeSurvey, RequestKind, ResponseKind};
-use super::plan::{ChosenLogs, RiskCause, choose_logs, list_risks};
+use super::plan::{ChosenLogs, ReplicaDamage, RiskCause, choose_logs, list_risks};
 use super::world::build_world;
 use super::{
     DirectorySummary, Freeze, SalvageReport, SalvageRequest, SalvageResponse, SalvagedWorld,
@@ -95,7 +95,7 @@ pub struct Salvage<N> {
     /// The logs from which the result was built.
     chosen_logs: ChosenLogs,
     /// Each has a damaged blob that no other node holds.
-    damaged_replicas: BTreeSet<(NodeId, GroupId)>,
+    damaged_replicas: BTreeMap<(NodeId, GroupId), ReplicaDamage>,
 }
 
 impl<N: SalvageNetwork> Salvage<N> {
@@ -107,7 +107,7 @@ impl<N: SalvageNetwork> Salvage<N> {
             unread_nodes: BTreeMap::new(),
             freeze: None,
             chosen_logs: ChosenLogs::new(),
-            damaged_replicas: BTreeSet::new(),
+            damaged_replicas: BTreeMap::new(),
         };
         let mut new_nodes = nodes.to_vec();
         while !new_nodes.is_empty() {
@@ -157,6 +157,7 @@ impl<N: SalvageNetwork> Salvage<N> {
                     is_damaged(peer) || is_damaged(adjustment.region)
                 }
                 AdjustmentCause::OutdatedAccount { .. } => is_damaged(adjustment.region),
+                AdjustmentCause::LostAccountState { .. } => true,
                 _ => has_damaged_region,
             });
         Ok(world)
@@ -214,7 +215,7 @@ impl<N: SalvageNetwork> Salvage<N> {
         }
         for (&node, survey) in &self.surveys {
             let has_later_entry = survey.replicas.iter().any(|(group, replica)| {
-                !self.damaged_replicas.contains(&(node, *group))
+                !self.damaged_replicas.contains_key(&(node, *group))
                     && (self.chosen_logs.get(group))
                         .is_none_or(|log| replica.last_log_id > log.last_log_id)
             });
@@ -278,6 +279,12 @@ impl<N: SalvageNetwork> Salvage<N> {
         self.unread_nodes.insert(node, cause);
     }
 
+    fn record_damage(&mut self, node: NodeId, group: GroupId) {
+        (self.damaged_replicas.entry((node, group)))
+            .and_modify(|damage| *damage = ReplicaDamage::Total)
+            .or_insert(ReplicaDamage::Partial);
+    }
+
     fn require_node(&self) -> Result<(), SalvageError> {
         match self.unread_nodes.first_key_value() {
             _ if !self.surveys.is_empty() => Ok(()),
@@ -327,7 +334,7 @@ impl<N: SalvageNetwork> Salvage<N> {
         let results = requests.into_iter().zip(results);
         let contents = results.map(|((node, request), result)| {
             let handle_refusal = |cause| {
-                let is_deleted = matches!(request, RequestKind::ReadLog(group) if
+                let is_deleted = matches!(request, RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group) if
                     (self.surveys.get(&node)).is_some_and(|survey| !survey.replicas.contains_key(&group)));
                 if !is_deleted {
                     self.mark_unread(node, cause);
@@ -530,7 +537,7 @@ impl<N: SalvageNetwork> Salvage<N> {
                         (contents, _) => contents.map(Blob::new),
                     };
                     let Some(blob) = blob else {
-                        self.damaged_replicas.insert((node, group));
+                        self.record_damage(node, group);
                         return Ok(None);
                     };
                     (self.network.store_blob(&blob)).map_err(SalvageError::Storage)?;
@@ -570,21 +577,26 @@ impl<N: SalvageNetwork> Salvage<N> {
     }
 
     async fn read_world(&mut self, accepts_data_loss: bool) -> Result<SalvagedWorld, SalvageError> {
-        let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog)>::new();
+        let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog, Vec<AccountId>)>::new();
         // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             let (chosen_logs, directory) = self.check_risks(accepts_data_loss).await?;
-            logs.retain(|region, (node, _)| {
+            logs.retain(|region, (node, ..)| {
                 self.surveys.contains_key(node) && chosen_logs.contains_key(&GroupId(region.0))
             });
             let groups = Vec::from_iter(chosen_logs.iter().filter(|&(&group, _)| {
                 group != GroupId::DIRECTORY && !logs.contains_key(&RegionId(group.0))
             }));
-            let requests = groups
-                .iter()
-                .map(|&(&id, log)| (log.node, RequestKind::ReadLog(id)));
+            let requests = groups.iter().map(|&(&id, log)| {
+                match self.damaged_replicas.contains_key(&(log.node, id)) {
+                    true => (log.node, RequestKind::ReadDamagedLog(id)),
+                    false => (log.node, RequestKind::ReadLog(id)),
+                }
+            });
             let convert = |response| match response {
-                ResponseKind::Region(log, references) => Some(Some((log, references))),
+                ResponseKind::Region(log, references, accounts) => {
+                    Some(Some((log, references, accounts)))
+                }
                 ResponseKind::DamagedRegion => Some(None),
                 _ => None,
             };
@@ -592,24 +604,41 @@ impl<N: SalvageNetwork> Salvage<N> {
             let (mut is_complete, node_count) = (true, self.surveys.len());
             for ((&group, chosen_log), response) in groups.into_iter().zip(responses) {
                 if let Some(None) = response {
-                    self.damaged_replicas.insert((chosen_log.node, group));
+                    self.record_damage(chosen_log.node, group);
                 }
-                if let Some(Some((log, references))) = response
+                if let Some(Some((log, references, unreadable_accounts))) = response
                     && let Some(blobs) =
                         self.read_blobs(chosen_log.node, group, &references).await?
                 {
                     let log = RegionLog { blobs, ..log };
-                    logs.insert(RegionId(group.0), (chosen_log.node, log));
+                    logs.insert(
+                        RegionId(group.0),
+                        (chosen_log.node, log, unreadable_accounts),
+                    );
                 } else {
                     is_complete = false;
                 }
             }
             // The search for a blob may have lost a node, which changes the risks.
             if is_complete && self.surveys.len() == node_count {
-                let logs = logs.into_iter().map(|(id, (_, log))| (id, log)).collect();
+                let losses = Vec::from_iter(logs.iter().flat_map(|(&region, (_, _, accounts))| {
+                    accounts.iter().map(move |&account| Adjustment {
+                        region,
+                        cause: AdjustmentCause::LostAccountState { account },
+                        sources: BTreeMap::new(),
+                        sinks: BTreeMap::new(),
+                    })
+                }));
+                let logs = logs
+                    .into_iter()
+                    .map(|(id, (_, log, _))| (id, log))
+                    .collect();
                 self.chosen_logs = chosen_logs;
                 let report = self.build_report();
-                return build_world(&self.surveys, &self.chosen_logs, directory, logs, report);
+                let mut world =
+                    build_world(&self.surveys, &self.chosen_logs, directory, logs, report)?;
+                world.report.adjustments.extend(losses);
+                return Ok(world);
             }
         }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_blob::BlobReference;
 use zinc_flux_ledger::salvage::{PendingAddition, RegionLog, SalvageRecord};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux_ledger::{RegionId, WorldId};
+use zinc_flux_ledger::{AccountId, RegionId, WorldId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
 
 use super::Freeze;
@@ -30,6 +30,8 @@ pub(super) enum RequestKind {
     ReadBlobs(GroupId, u32, u32),
     /// Returns `Blobs`, with this one from the node's store.
     FindBlob(BlobReference),
+    /// Like `ReadLog`, for a region, without what the node cannot read from its blobs.
+    ReadDamagedLog(GroupId),
 }
 
 /// The answer to a [`SalvageRequest`].
@@ -40,7 +42,8 @@ pub struct SalvageResponse(pub(super) ResponseKind);
 pub(super) enum ResponseKind {
     Survey(Box<NodeSurvey>),
     Directory(Box<DirectorySummary>),
-    Region(RegionLog, Vec<BlobReference>),
+    /// With the accounts whose entries `ReadDamagedLog` has left out.
+    Region(RegionLog, Vec<BlobReference>, Vec<AccountId>),
     Refusal(String),
     /// `None` stands for one that is damaged or absent.
     Blobs(Vec<Option<Bytes>>),

@@ -2,8 +2,10 @@
 //!
 //! Invariant: it answers from the node's own memory and disk, so it needs no quorum and no peer.
 
+use rustc_hash::FxHashMap;
+use zinc_flux_blob::{Blob, BlobError, Snapshot};
 use zinc_flux_ledger::salvage::RegionLog;
-use zinc_flux_ledger::{LazySnapshot, RegionId, RegionPhase};
+use zinc_flux_ledger::{AccountId, RegionId, RegionPhase, RegionState};
 use zinc_flux_replication::{GroupId, RejoinStatus};
 use zinc_flux_storage::BlobStore;
 
@@ -14,23 +16,46 @@ use crate::legacy::has_unfinished_recovery;
 use crate::message::{NodeDescriptor, ShardId};
 use crate::{NodeCore, Now};
 
+/// Encodes `state` without its unreadable blobs, and returns the accounts that have lost entries. It reads every blob.
+fn encode_damaged_state(mut state: RegionState) -> Result<(Snapshot, Vec<AccountId>), BlobError> {
+    let mut results = FxHashMap::default();
+    let mut is_damaged =
+        |blob: &Blob| *(results.entry(blob.get_id())).or_insert_with(|| blob.read().is_err());
+    let accounts = state.discard_unreadable_states(&mut is_damaged);
+    let snapshot = state.encode_with_blobs()?;
+    if !snapshot.blobs.iter().any(is_damaged) {
+        return Ok((snapshot, accounts));
+    }
+    // Only the segments of the history and of the feed remain.
+    state.detach_history();
+    Ok((state.encode_with_blobs()?, accounts))
+}
+
 /// Completes the `response` to `request` with what takes time to encode or to read.
 fn complete_response(
     request: RequestKind,
     response: ResponseKind,
-    snapshot: Option<LazySnapshot>,
+    state: Option<RegionState>,
     table: &BlobTable,
     store: &BlobStore,
 ) -> ResponseKind {
-    match (request, response, snapshot) {
-        (RequestKind::ReadLog(group), ResponseKind::Region(mut log, _), Some(snapshot)) => {
-            let Ok(snapshot) = snapshot.encode_with_blobs() else {
+    match (request, response, state) {
+        (
+            RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group),
+            ResponseKind::Region(mut log, ..),
+            Some(state),
+        ) => {
+            let result = match request {
+                RequestKind::ReadDamagedLog(_) => encode_damaged_state(state),
+                _ => (state.encode_with_blobs()).map(|snapshot| (snapshot, Vec::new())),
+            };
+            let Ok((snapshot, unreadable_accounts)) = result else {
                 return ResponseKind::DamagedRegion;
             };
             table.lock_table().insert(group, snapshot.blobs.clone());
             let manifest = snapshot.to_manifest();
             log.snapshot = manifest.data;
-            ResponseKind::Region(log, manifest.references)
+            ResponseKind::Region(log, manifest.references, unreadable_accounts)
         }
         (RequestKind::ReadBlobs(group, start, end), refusal, _) => {
             let blobs = (table.lock_table().get(&group))
@@ -54,7 +79,7 @@ impl NodeCore {
         now: Now,
         request: SalvageRequest,
     ) -> impl FnOnce() -> SalvageResponse + Send + use<> {
-        let mut snapshot: Option<LazySnapshot> = None;
+        let mut state = None;
         let response = match request.0 {
             RequestKind::Survey(freeze) => {
                 if let Some(freeze) = freeze {
@@ -67,9 +92,9 @@ impl NodeCore {
             RequestKind::ReadView => {
                 ResponseKind::Directory(DirectorySummary::from_view(self.get_cluster_view()).into())
             }
-            RequestKind::ReadLog(group) => {
+            RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group) => {
                 self.process(now);
-                self.read_log(group, &mut snapshot)
+                self.read_log(group, &mut state)
                     .unwrap_or_else(ResponseKind::Refusal)
             }
             RequestKind::FindBlob(_) => ResponseKind::Blobs(Vec::new()),
@@ -81,7 +106,7 @@ impl NodeCore {
         let store = self.context.replication.get_blob_store().clone();
         move || {
             SalvageResponse(complete_response(
-                request.0, response, snapshot, &table, &store,
+                request.0, response, state, &table, &store,
             ))
         }
     }
@@ -104,7 +129,7 @@ impl NodeCore {
     fn read_log(
         &self,
         group: GroupId,
-        snapshot: &mut Option<LazySnapshot>,
+        captured_state: &mut Option<RegionState>,
     ) -> Result<ResponseKind, String> {
         let replication = &self.context.replication;
         let describe_absence = || format!("the node has no replica of group {group}");
@@ -116,7 +141,7 @@ impl NodeCore {
             return Ok(ResponseKind::Directory(summary.into()));
         }
         let state = (self.get_region_state(RegionId(group.0))).ok_or_else(describe_absence)?;
-        *snapshot = Some(state.capture_snapshot());
+        *captured_state = Some(RegionState::clone(&state));
         let entries = replication.iter_undelivered_entries(group);
         Ok(ResponseKind::Region(
             RegionLog {
@@ -124,6 +149,7 @@ impl NodeCore {
                 blobs: Vec::new(),
                 records: entries.map(|(index, data)| (index, data.clone())).collect(),
             },
+            Vec::new(),
             Vec::new(),
         ))
     }

@@ -77,34 +77,58 @@ pub(super) struct ChosenLog {
     pub halted_peers: Vec<RegionId>,
 }
 
+/// What the blobs that no node can read have done to a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReplicaDamage {
+    /// It can be read without the entries of some accounts.
+    Partial,
+    /// That has failed too, so it counts as lost.
+    Total,
+}
+
 pub(super) type ChosenLogs = BTreeMap<GroupId, ChosenLog>;
 
-/// Each of `damaged_replicas` counts as lost.
+/// One of `damaged_replicas` is chosen only if it has a longer log than the others, which may lack a commit.
 pub(super) fn choose_logs(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
-    damaged_replicas: &BTreeSet<(NodeId, GroupId)>,
+    damaged_replicas: &BTreeMap<(NodeId, GroupId), ReplicaDamage>,
     has_unread_node: bool,
 ) -> Result<ChosenLogs, SalvageError> {
     let mut groups = BTreeMap::<GroupId, Vec<(NodeId, &ReplicaSurvey)>>::new();
     for (&node, survey) in surveys {
         for (&group, replica) in &survey.replicas {
-            if !damaged_replicas.contains(&(node, group)) {
+            if damaged_replicas.get(&(node, group)) != Some(&ReplicaDamage::Total) {
                 groups.entry(group).or_default().push((node, replica));
             }
         }
     }
-    let logs = groups.into_iter();
-    logs.map(|(group, replicas)| Ok((group, choose_log(group, &replicas, has_unread_node)?)))
-        .collect()
+    let logs = groups.into_iter().map(|(group, replicas)| {
+        let is_intact = |node| !damaged_replicas.contains_key(&(node, group));
+        let mut intact_replicas = replicas.clone();
+        intact_replicas.retain(|&(node, _)| is_intact(node));
+        if (1..replicas.len()).contains(&intact_replicas.len()) {
+            let log = choose_log(group, &intact_replicas, is_intact, has_unread_node)?;
+            if log.risk.is_none() {
+                return Ok((group, log));
+            }
+        }
+        Ok((
+            group,
+            choose_log(group, &replicas, is_intact, has_unread_node)?,
+        ))
+    });
+    logs.collect()
 }
 
 fn choose_log(
     group: GroupId,
     replicas: &[(NodeId, &ReplicaSurvey)],
+    is_intact: impl Fn(NodeId) -> bool,
     has_unread_node: bool,
 ) -> Result<ChosenLog, SalvageError> {
-    let get_rank =
-        |(_, replica): &&(_, &ReplicaSurvey)| (replica.last_log_id, replica.applied_index);
+    let get_rank = |(node, replica): &&(_, &ReplicaSurvey)| {
+        (replica.last_log_id, is_intact(*node), replica.applied_index)
+    };
     let &(node, best) = (replicas.iter().max_by_key(get_rank)).expect("a group has a replica");
     // Format 3 could restart a group twice, with equal terms. The two histories share no voter.
     let is_rival = |other: &ReplicaSurvey| {

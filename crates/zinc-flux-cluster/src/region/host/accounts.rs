@@ -6,7 +6,9 @@ use zinc_flux_ledger::RegionId;
 use super::RegionHost;
 use crate::context::Context;
 use crate::message::{Removals, get_group_id};
-use crate::region::account_jobs::{AccountJob, LoadUse, report_damaged_state, send_cut};
+use crate::region::account_jobs::{
+    AccountJob, LoadUse, find_damage_error, report_damaged_state, send_cut,
+};
 use crate::region::history_scan::HistoryScan;
 use crate::region::segment_jobs::poll_segment_job;
 
@@ -41,6 +43,12 @@ impl RegionHost {
         if let Some(job) = poll_segment_job(context) {
             return Some(AccountJob::Segments(job));
         }
+        if let Some(region) = self.state_repair.poll_region(context)
+            && let Some(replica) = self.replicas.get_mut(region)
+            && let Some(scan) = (self.state_repair).begin_round(context, &mut replica.state)
+        {
+            return Some(AccountJob::ScanDamage(scan.into()));
+        }
         let regions = (context.account_cache).begin_job(&context.config, context.now.monotonic);
         if regions.is_empty() {
             return None;
@@ -64,8 +72,11 @@ impl RegionHost {
                         (LoadUse::Response(reply_to, response), Ok(())) => {
                             response.send(context, reply_to);
                         }
-                        (LoadUse::Response(reply_to, _), Err(_)) => {
-                            context.redirect_origin(reply_to, get_group_id(region));
+                        (LoadUse::Response(reply_to, _), Err(error)) => {
+                            match find_damage_error(context, region, error) {
+                                Some(error) => context.respond(reply_to, Err(error)),
+                                None => context.redirect_origin(reply_to, get_group_id(region)),
+                            }
                         }
                     }
                     if let Err(error) = load.result {
@@ -97,6 +108,11 @@ impl RegionHost {
                 (context.account_cache).end_job(context.now.monotonic, has_failed);
             }
             AccountJob::Drop(_) => {}
+            AccountJob::ScanDamage(scan) => {
+                let state =
+                    (self.replicas.mark_dirty(scan.region)).map(|replica| &mut *replica.state);
+                self.state_repair.finish_scan(context, *scan, state);
+            }
             AccountJob::Segments(job) => job.finish(context),
         }
     }
@@ -112,8 +128,12 @@ impl RegionHost {
         if let Some(writer) =
             (self.mark_leader_dirty(region)).and_then(|leadership| leadership.writer.as_mut())
         {
-            for reply_to in writer.writes.state_gate.take_origins() {
-                context.redirect_origin(reply_to, group);
+            let gate = &mut writer.writes.state_gate;
+            match find_damage_error(context, region, error) {
+                // Only the commands that need the unreadable state then fail.
+                Some(_) => gate.release_requests(),
+                None => (gate.take_origins())
+                    .for_each(|reply_to| context.redirect_origin(reply_to, group)),
             }
         }
         report_damaged_state(context, region, error);

@@ -57,6 +57,7 @@ pub(crate) enum Requester {
     RegionLeader(RegionId),
     DepartureReporter,
     RecoveryReporter,
+    StateRepair,
     Shard(ShardId),
 }
 

@@ -7,6 +7,7 @@
 //! generation of the packed pages has a slot. Which tier holds an account never affects a result, so
 //! each replica packs and evicts on its own. See `journal/account-pages.md`.
 
+mod damage;
 mod eviction;
 mod id_set;
 mod iter;
@@ -24,6 +25,7 @@ use std::borrow::Cow;
 use std::ops::{Bound, Index, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
+pub use damage::{AccountDamage, DamagedState};
 pub use eviction::{AccountMemory, EvictedAccounts};
 use eviction::{PackedTier, Usage};
 use id_set::IdSet;

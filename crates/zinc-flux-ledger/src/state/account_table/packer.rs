@@ -63,22 +63,24 @@ impl<'a> StateWriter<'a> {
 
     /// Selects the blobs to compact, once a third of all bytes are dead. A small blob counts as a
     /// quarter of the target size, so that those are merged too.
-    fn select_compacted_blobs(&mut self, written_bytes: usize) -> Result<(), BlobError> {
+    fn select_compacted_blobs(&mut self, written_bytes: usize) {
         let measure_blob = |blob: &StateBlob| blob.blob.len().max(self.target_blob_bytes / 4);
         let mut blobs = Vec::from_iter(self.blobs.iter().flatten());
         let total_bytes: usize = blobs.iter().map(|blob| measure_blob(blob)).sum();
         let live_bytes: usize = blobs.iter().map(|blob| blob.live_bytes).sum();
         if 3 * total_bytes.saturating_sub(live_bytes) < total_bytes + self.target_blob_bytes {
-            return Ok(());
+            return;
         }
         let compute_live_percent = |blob: &StateBlob| 100 * blob.live_bytes / measure_blob(blob);
         blobs.retain(|blob| blob.live_bytes > 0 && compute_live_percent(blob) < 67);
         blobs.sort_by_key(|blob| compute_live_percent(blob));
         blobs.truncate(MIN_COMPACTED_BLOB_COUNT.max(4 * written_bytes / self.target_blob_bytes));
         for StateBlob { blob, .. } in blobs {
-            self.compacted_blobs.insert(blob.get_id(), blob.read()?);
+            // A damaged blob stays until its repair, and must not stop evictions meanwhile.
+            if let Ok(contents) = blob.read() {
+                self.compacted_blobs.insert(blob.get_id(), contents);
+            }
         }
-        Ok(())
     }
 
     fn reserve_index(&mut self) -> usize {
@@ -213,7 +215,7 @@ impl<'a> Packer<'a> {
             let states = changes.iter().map(|slot| &slot.account.state);
             let unstored_states = states.filter(|state| state.get_extent().is_none());
             let written_bytes = unstored_states.map(AccountState::measure_bytes).sum();
-            packer.states.select_compacted_blobs(written_bytes)?;
+            packer.states.select_compacted_blobs(written_bytes);
         }
         for (index, page) in previous.pages.iter().enumerate() {
             let end_id = previous.pages.get(index + 1).map(|page| page.get_ids()[0]);

@@ -43,6 +43,11 @@ impl Page {
         size_of_val(&*self.ids) + size_of_val(&*self.offsets) + self.rows.len()
     }
 
+    /// Returns the result of [`get_blob`](Self::get_blob), if the page has been encoded.
+    pub fn find_blob(&self) -> Option<&Blob> {
+        self.blob.get()
+    }
+
     /// Returns the blob that holds the row count, each ID's increment with its row's size, and the rows.
     pub fn get_blob(&self) -> &Blob {
         self.blob.get_or_init(|| {

@@ -285,6 +285,29 @@ impl AccountState {
         }
     }
 
+    /// Returns the extent that holds these entries, apart from later writes.
+    pub(super) fn find_stored_extent(&self) -> Option<Extent> {
+        match &self.0.as_ref()?.lock_stored().as_ref()?.origin {
+            StateOrigin::Extent(extent) => Some(extent.clone()),
+            StateOrigin::Source(..) => None,
+        }
+    }
+
+    /// Returns a state that refers to no blob. Unless this one is loaded, `entries` stand in for its stored ones.
+    pub(crate) fn replace_stored_entries(&self, mut entries: ApplicationState) -> Self {
+        let Some(shared) = self.0.as_ref().filter(|_| !self.is_loaded()) else {
+            return (**self).clone().into();
+        };
+        for (key, entry) in shared
+            .lock_stored()
+            .iter()
+            .flat_map(|stored| &stored.writes)
+        {
+            replace_entry(&mut entries, key.clone(), entry.clone());
+        }
+        entries.into()
+    }
+
     /// Records in every clone that `extent` holds these entries.
     pub(super) fn set_extent(&self, extent: Extent) {
         if let Some(shared) = &self.0 {
