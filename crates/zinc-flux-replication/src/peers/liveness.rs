@@ -92,13 +92,19 @@ impl Peers {
         })
     }
 
-    /// Returns the time that the messages of one stage of a handover may take: two round trips.
-    pub fn get_handover_allowance(&self) -> Duration {
+    /// Returns the time that the messages of one stage of a handover may take: two round trips, and
+    /// the waits for a CPU.
+    pub fn get_handover_allowance(&self, now: Duration) -> Duration {
         let round_trips = self
             .monitored_nodes
             .iter()
             .map(|node| self.peers[node].detector.get_round_trip());
-        2 * round_trips.max().unwrap_or_default()
+        2 * round_trips.max().unwrap_or_default() + self.get_pause_allowance(now)
+    }
+
+    /// Returns the time by which this process's recent waits for a CPU lengthen a timeout, or zero.
+    pub fn get_pause_allowance(&self, now: Duration) -> Duration {
+        self.pause_meter.get_allowance(now)
     }
 
     pub fn iter_monitored_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -233,7 +239,7 @@ impl Peers {
 
     /// Returns the time that this node asks its peers to give it to answer a probe.
     pub fn get_announced_allowance(&self, now: Duration) -> Duration {
-        (self.stall_allowance).max(self.pause_meter.get_allowance(now))
+        (self.stall_allowance).max(self.get_pause_allowance(now))
     }
 
     fn describe_condition(&self, now: Duration, sync_meter: &SyncMeter) -> NodeCondition {

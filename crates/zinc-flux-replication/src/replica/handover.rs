@@ -27,6 +27,9 @@ const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 /// The retransmission interval is this or half a sync, plus the handover's age divided by `RETRY_AGE_DIVISOR`.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_AGE_DIVISOR: u32 = 16;
+/// A node that is short of CPU waits this fraction of its pause allowance, inverted. Each retransmission
+/// repeats the unacknowledged entries.
+const RETRY_PAUSE_DIVISOR: u32 = 8;
 /// Further messages that would be deferred are dropped, like lost packets.
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 32;
 /// The longest time for which a leader defers a newer term, or a follower `MsgTimeoutNow`.
@@ -55,7 +58,7 @@ pub(super) struct Handover {
     /// The term in which `role` applies.
     term: u64,
     start_time: Duration,
-    /// What the round trips to the other voters add to each timeout.
+    /// What the round trips to the other voters, and waits for a CPU, add to each timeout.
     network_allowance: Duration,
     deadline: Duration,
     retry_time: Duration,
@@ -81,7 +84,7 @@ fn build_acknowledgement(consensus: &Consensus, request: &Message) -> Option<Mes
 
 impl Handover {
     fn new(context: &Context, role: Role, term: u64, timeout: Duration) -> Box<Self> {
-        let network_allowance = context.peers.get_handover_allowance();
+        let network_allowance = context.peers.get_handover_allowance(context.now);
         Box::new(Self {
             role,
             term,
@@ -260,7 +263,9 @@ impl Handover {
         if context.now < self.retry_time {
             return;
         }
-        let interval = MIN_RETRY_INTERVAL.max(context.disk.sync_meter.get_sustained_latency() / 2)
+        let interval = MIN_RETRY_INTERVAL
+            .max(context.disk.sync_meter.get_sustained_latency() / 2)
+            .max(context.peers.get_pause_allowance(context.now) / RETRY_PAUSE_DIVISOR)
             + (context.now - self.start_time) / RETRY_AGE_DIVISOR;
         let interval = interval.min(self.deadline - context.now);
         self.retry_time = context.set_timer(consensus.group, interval);

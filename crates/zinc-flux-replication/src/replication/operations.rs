@@ -221,7 +221,7 @@ impl Replication {
 
     /// Returns what the network's round trips add to the timeout of each stage of a handover.
     pub fn get_handover_allowance(&self) -> Duration {
-        self.context.peers.get_handover_allowance()
+        self.context.peers.get_handover_allowance(self.context.now)
     }
 
     /// Whether a replica takes part in a handover, which stopping this node could delay.
