@@ -9,7 +9,7 @@ use zinc_flux_replication::{
     GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication, split_packet,
 };
 
-use crate::admission::{CreditTable, MovePacer, SliceScheduler};
+use crate::admission::{CpuMeter, CreditTable, MovePacer, SliceScheduler};
 use crate::clocks::PeerClocks;
 use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, NodeRole, Now};
@@ -69,6 +69,7 @@ pub(crate) struct Context {
     /// The commands in the queues of this node's leaders.
     pub(crate) queue_credits: CreditTable,
     pub(crate) slices: SliceScheduler,
+    pub(crate) cpu_meter: CpuMeter,
     pub(crate) random: fastrand::Rng,
     pub(crate) replication: Replication,
     pub(crate) relay: Relay,

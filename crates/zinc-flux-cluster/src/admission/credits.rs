@@ -11,9 +11,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{CommandBatch, RegionId};
 
-use super::AdmissionConfig;
+use super::work_limit::WorkLimit;
+use super::{AdmissionConfig, estimate_work};
 use crate::message::RequestError;
 
 /// The time from submission to response, beyond which a flow's further commands are refused.
@@ -72,6 +73,8 @@ pub(crate) struct CreditTable {
     pub commit_allowance: Duration,
     /// The commands that were refused for lack of credit.
     pub refused_command_count: u64,
+    /// Only the table of a node's own requests gets readings, and so a limit.
+    pub work_limit: WorkLimit,
     callers: FxHashMap<Arc<str>, Caller>,
     held_cost: usize,
     flow_count: usize,
@@ -87,6 +90,7 @@ impl CreditTable {
             max_total_cost: config.max_total_cost,
             commit_allowance: Duration::ZERO,
             refused_command_count: 0,
+            work_limit: WorkLimit::default(),
             callers: FxHashMap::default(),
             held_cost: 0,
             flow_count: 0,
@@ -113,6 +117,7 @@ impl CreditTable {
         caller: &str,
         pending_cost: usize,
     ) -> Result<usize, RequestError> {
+        self.check_work_limit(now, region, caller)?;
         let (caller, idle_flow) = (self.callers.get(caller), Flow::default());
         let flow = (caller.and_then(|caller| caller.flows.get(&region))).unwrap_or(&idle_flow);
         let free_cost = self.max_total_cost.saturating_sub(self.held_cost);
@@ -136,6 +141,57 @@ impl CreditTable {
             region,
             retry_after,
         })
+    }
+
+    fn check_work_limit(
+        &self,
+        now: Duration,
+        region: RegionId,
+        caller: &str,
+    ) -> Result<(), RequestError> {
+        match self.work_limit.find_retry_delay(now, region, caller) {
+            Some(retry_after) => Err(RequestError::NotAdmitted {
+                region,
+                retry_after,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Admits `commands` that this node originates, in a request of `cost`.
+    pub fn admit_commands(
+        &mut self,
+        now: Duration,
+        region: RegionId,
+        commands: &CommandBatch,
+        cost: usize,
+    ) -> Result<Ticket, RequestError> {
+        (self.admit_request(now, region, commands.get_caller(), cost))
+            .inspect(|_| self.record_work(now, region, commands, cost))
+            .inspect_err(|_| self.record_refusals(commands.len()))
+    }
+
+    /// Admits `commands` that another node has forwarded. Only the work limit applies to them.
+    pub fn admit_forwarded_commands(
+        &mut self,
+        now: Duration,
+        region: RegionId,
+        commands: &CommandBatch,
+        cost: usize,
+    ) -> Result<(), RequestError> {
+        (self.check_work_limit(now, region, commands.get_caller()))
+            .inspect(|()| self.record_work(now, region, commands, cost))
+            .inspect_err(|_| self.work_limit.record_refusals(commands.len()))
+    }
+
+    fn record_work(&mut self, now: Duration, region: RegionId, batch: &CommandBatch, cost: usize) {
+        let work = estimate_work(batch, cost);
+        (self.work_limit).record_admission(now, region, batch.get_caller(), batch.len(), work);
+    }
+
+    fn record_refusals(&mut self, command_count: usize) {
+        self.refused_command_count += command_count as u64;
+        self.work_limit.record_refusals(command_count);
     }
 
     /// Takes `cost` from the credit of `caller` for `region`.
@@ -266,7 +322,7 @@ impl SharedCredits {
 
     /// Counts `command_count` commands that the driver has refused for lack of credit.
     pub fn record_refusals(&self, command_count: usize) {
-        self.lock_table().refused_command_count += command_count as u64;
+        self.lock_table().record_refusals(command_count);
     }
 }
 

@@ -4,12 +4,15 @@
 //! dispatched, so no copy of it exists. When a leader's queue refuses a request, the origin keeps it
 //! and sends it again. Nothing here depends on how commands are encoded. See `journal/overload.md`.
 
+mod cpu_meter;
 mod credits;
 mod move_pacer;
 mod slices;
+mod work_limit;
 
 use std::time::Duration;
 
+pub(crate) use cpu_meter::CpuMeter;
 pub use credits::SharedCredits;
 pub(crate) use credits::{CreditTable, Ticket};
 pub(crate) use move_pacer::MovePacer;
@@ -25,6 +28,11 @@ const OPERATION_COST: usize = 256;
 const FLAT_COMMAND_COST: usize = 128;
 const FLAT_OPERATION_COST: usize = 128;
 const ASSET_COST: usize = 192;
+/// The CPU time of a unit of cost, of a request's wake-ups and sync, and of an operation's messages to
+/// other regions. Most of the last two is spent on other nodes.
+const COST_UNIT_WORK_NS: u64 = 2;
+const REQUEST_WORK: Duration = Duration::from_micros(40);
+const REMOTE_OPERATION_WORK: Duration = Duration::from_micros(80);
 
 /// The sizes that admission uses, in units of [`estimate_command_cost`]. Simulations shrink them, so
 /// that a few commands overload a node.
@@ -64,6 +72,25 @@ pub(crate) fn estimate_batch_cost(batch: &CommandBatch) -> usize {
         .iter()
         .map(estimate_general_cost);
     estimate_flat_cost(command_count, operation_count) + general_costs.sum::<usize>()
+}
+
+/// Returns the CPU time that a request with the commands of `batch`, and with `cost`, takes in the cluster.
+fn estimate_work(batch: &CommandBatch, cost: usize) -> Duration {
+    let commands = batch.get_general_commands().iter();
+    let remote_operations = commands
+        .flat_map(|command| &command.operations)
+        .filter(|operation| {
+            matches!(
+                operation,
+                Operation::Carry { .. }
+                    | Operation::Transfer { .. }
+                    | Operation::Offer { .. }
+                    | Operation::AcceptOffer { .. }
+            )
+        });
+    REQUEST_WORK
+        + REMOTE_OPERATION_WORK * remote_operations.count() as u32
+        + Duration::from_nanos(cost as u64 * COST_UNIT_WORK_NS)
 }
 
 /// Returns the cost of `command`. A unit is about 2 ns of a leader's time, and at most a byte of memory.

@@ -41,19 +41,22 @@ pub(crate) enum RequestStep {
 /// Regions in the order of their turns, each at most once.
 #[derive(Default)]
 struct TurnQueue {
-    order: VecDeque<RegionId>,
+    /// Each region with the time since which it waits.
+    order: VecDeque<(RegionId, Duration)>,
     regions: FxHashSet<RegionId>,
 }
 
 impl TurnQueue {
-    fn push_region(&mut self, region: RegionId) {
+    fn push_region(&mut self, now: Duration, region: RegionId) {
         if self.regions.insert(region) {
-            self.order.push_back(region);
+            self.order.push_back((region, now));
         }
     }
 
     fn pop_region(&mut self) -> Option<RegionId> {
-        (self.order.pop_front()).inspect(|region| _ = self.regions.remove(region))
+        let (region, _) = self.order.pop_front()?;
+        self.regions.remove(&region);
+        Some(region)
     }
 }
 
@@ -67,6 +70,9 @@ pub(crate) struct SliceScheduler {
     /// Whether the current call serves the waiting regions, and whether one has executed in it.
     is_slice_open: bool,
     has_executed: bool,
+    call_time: Duration,
+    /// The start of the latest call that dispatched every request.
+    dispatch_time: Duration,
     slice_time: Duration,
     pause_end_time: Duration,
     /// By [`RequestStep`], the steps of the current call.
@@ -84,6 +90,8 @@ impl SliceScheduler {
             input_cost: 0,
             is_slice_open: false,
             has_executed: false,
+            call_time: Duration::ZERO,
+            dispatch_time: Duration::ZERO,
             slice_time: Duration::ZERO,
             pause_end_time: Duration::ZERO,
             step_counts: [0; 5],
@@ -101,7 +109,16 @@ impl SliceScheduler {
         if self.is_slice_open || !self.has_backlog() {
             self.slice_time = now;
         }
-        self.step_counts = [0; 5];
+        if self.has_steps(RequestStep::DispatchRequest) {
+            self.dispatch_time = now;
+        }
+        (self.call_time, self.step_counts) = (now, [0; 5]);
+    }
+
+    /// Returns for how long requests have waited for their dispatch, or a region for its turn to execute.
+    pub fn get_backlog_age(&self) -> Duration {
+        let turn_time = self.executing_regions.order.front().map(|&(_, time)| time);
+        self.call_time - turn_time.unwrap_or(self.call_time).min(self.dispatch_time)
     }
 
     /// Renews the budget for the commands that join a tick.
@@ -168,12 +185,12 @@ impl SliceScheduler {
 
     /// Gives `region` a later turn to execute its queued requests.
     pub fn postpone_execution(&mut self, region: RegionId) {
-        self.executing_regions.push_region(region);
+        self.executing_regions.push_region(self.call_time, region);
     }
 
     /// Gives `region` a later turn to apply its committed records.
     pub fn postpone_apply(&mut self, region: RegionId) {
-        self.applying_regions.push_region(region);
+        self.applying_regions.push_region(self.call_time, region);
     }
 
     /// Removes the next region that may apply records in this slice.

@@ -165,11 +165,15 @@ impl NodeCore {
             request,
         }: InboundRequest,
     ) -> Result<(), FatalError> {
-        let (context, regions) = (&mut self.context, &mut self.regions);
-        if let Some(group) = group.filter(|&group| !context.replication.is_leader(group)) {
-            context.redirect_origin(reply_to, group);
+        if let Some(group) = group.filter(|&group| !self.context.replication.is_leader(group)) {
+            self.context.redirect_origin(reply_to, group);
             return Ok(());
         }
+        if let Err(error) = self.admit_inbound_request(reply_to.node, &request) {
+            self.context.respond(reply_to, Err(error));
+            return Ok(());
+        }
+        let (context, regions) = (&mut self.context, &mut self.regions);
         match request {
             AnyRequest::Region(region, request) => {
                 regions.handle_request(context, reply_to, region, request)?

@@ -3,6 +3,7 @@
 //! Invariant: inputs only queue work. [`NodeCore::process`] does it, once per burst of inputs, so
 //! that the burst shares one write batch and one packet per peer.
 
+mod admission;
 mod dispatch;
 mod history;
 mod host;
@@ -90,6 +91,7 @@ impl NodeCore {
             inbound_requests: Default::default(),
             host_sessions: Default::default(),
             move_pacer: Default::default(),
+            cpu_meter: Default::default(),
             events: Default::default(),
             account_cache: Default::default(),
             account_jobs: Default::default(),
@@ -235,6 +237,7 @@ impl NodeCore {
         if self.fatal_error.is_none() {
             self.fatal_error = self.run_until_idle().err();
         }
+        self.measure_cpu_delays();
     }
 
     /// Returns the monotonic time at which [`process`](Self::process) must run even without input.

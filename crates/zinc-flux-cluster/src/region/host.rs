@@ -76,6 +76,9 @@ impl RegionHost {
         if let Some(time) = leadership.get_next_tick_time() {
             let busy_tick_count = context.config.tuning.busy_tick_count;
             (self.frame_clock).record_tick(start.time, time - start.time, busy_tick_count);
+            if let Some(lateness) = start.lateness {
+                context.cpu_meter.record_tick(time - start.time, lateness);
+            }
         }
         Ok((self.checkouts).begin_checkout(leader, leadership.server.term, start))
     }

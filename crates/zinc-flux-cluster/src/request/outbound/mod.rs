@@ -206,9 +206,7 @@ impl OutboundRequests {
         }
         let mut credits = self.credits.lock_table();
         credits.commit_allowance = commit_allowance;
-        (credits.admit_request(now, *region, commands.get_caller(), request.estimate_cost()))
-            .inspect_err(|_| credits.refused_command_count += commands.len() as u64)
-            .map(Some)
+        (credits.admit_commands(now, *region, commands, request.estimate_cost())).map(Some)
     }
 
     fn is_stalled_and_full(
