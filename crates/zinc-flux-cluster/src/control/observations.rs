@@ -46,6 +46,8 @@ struct Claim {
 pub(super) struct Observations {
     /// The time at which reports are recorded and liveness is evaluated.
     pub now: Duration,
+    /// Before this time, a node without a report may be live.
+    reports_due_time: Duration,
     /// The highest audit epoch that any region has reported.
     pub max_epoch: u64,
     nodes: FxHashMap<NodeId, NodeObservation>,
@@ -61,6 +63,14 @@ fn is_placed_elsewhere(view: &ClusterView, group: GroupId, node: NodeId) -> bool
 }
 
 impl Observations {
+    /// Returns those of a leader that collects reports from `start_time` on.
+    pub fn for_leader(start_time: Duration) -> Self {
+        Self {
+            reports_due_time: start_time + LIVENESS_TIMEOUT,
+            ..Self::default()
+        }
+    }
+
     /// Returns false if `report` continues one that is missing, so that the node must start anew.
     pub fn record_report(&mut self, node: NodeId, mut report: NodeReport) -> bool {
         (self.restart_histories.entry(node).or_default()).record_report(self.now, &report);
@@ -248,7 +258,7 @@ impl Observations {
         (members.filter(|&(node, _)| self.get_live_report(node).is_some())).count()
     }
 
-    /// Iterates over the live members whose view is older than `version`.
+    /// Iterates over the members that may be live with a view that is older than `version`.
     pub fn list_outdated_nodes(
         &self,
         view: &ClusterView,
@@ -256,8 +266,9 @@ impl Observations {
     ) -> impl Iterator<Item = NodeId> {
         let nodes = view.iter_members().map(|(node, _)| node);
         nodes.filter(move |&node| {
-            self.get_live_report(node)
-                .is_some_and(|report| report.view_version < version)
+            (self.get_live_report(node)).map_or(self.now < self.reports_due_time, |report| {
+                report.view_version < version
+            })
         })
     }
 

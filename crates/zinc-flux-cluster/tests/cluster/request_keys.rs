@@ -271,6 +271,27 @@ fn stored_result_of_a_revocation_follows_the_view() {
 }
 
 #[test]
+fn new_directory_leader_lists_a_node_that_has_missed_a_revocation() {
+    let mut cluster = TestCluster::with_world(5, 2, 20.0);
+    execute_with_key(&mut cluster, build_token_creation(1));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.nodes[4].partition_index = 1;
+    execute_with_key(&mut cluster, build_revocation());
+    let version = cluster.get_core(0).get_cluster_view().version;
+    let leader = cluster.get_status(0).directory.leader.unwrap();
+    cluster.kill_process(leader.0);
+    let list_outdated_nodes = |cluster: &mut TestCluster| {
+        let response = cluster.execute_control(3, ControlRequest::ListOutdatedNodes(version));
+        expect_variant!(response.unwrap(), ControlResponse::Nodes)
+    };
+    assert!(list_outdated_nodes(&mut cluster).contains(&NodeId(4)));
+    assert_eq!(cluster.get_core(4).get_cluster_view().tokens.len(), 1);
+    // A node that stays silent delays no response for long.
+    cluster.run_for(Duration::from_millis(2500));
+    assert_eq!(list_outdated_nodes(&mut cluster), []);
+}
+
+#[test]
 fn conflict_does_not_reveal_an_uncommitted_key() {
     let mut cluster = TestCluster::with_world(3, 1, 20.0);
     let (key, leader) = (create_key(&cluster), cluster.wait_for_leader(REGION_0));

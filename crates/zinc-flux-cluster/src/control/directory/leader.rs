@@ -86,7 +86,7 @@ impl DirectoryLeader {
             context.config.tuning.max_fast_region_count * u32::from(!is_storage);
         Self {
             host_assigner: is_storage.then(|| HostAssigner::new(context, term)),
-            observations: Observations::default(),
+            observations: Observations::for_leader(now),
             audits: AuditCoordinator::new(context, !needs_salvage),
             scheduler: Scheduler::new(now, max_fast_region_count),
             quantities: QuantityCoordinator::default(),
@@ -216,7 +216,6 @@ impl DirectoryLeader {
             &state.changes,
             input,
             self.audits.awaits_additions(),
-            now < self.start_time + LIVENESS_TIMEOUT,
         );
         let removed_regions = state.view.removals.retained_regions.iter().copied();
         let unused_regions = Vec::from_iter(

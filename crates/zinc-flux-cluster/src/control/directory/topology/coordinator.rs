@@ -100,14 +100,12 @@ impl TopologyCoordinator {
 
     /// Starts the rounds that are due, and returns the commands of those that have finished. While
     /// `is_cut_waiting`, no addition begins, because overlapping ones would delay that cut indefinitely.
-    /// While `is_leader_new`, a node without a report may be live.
     pub fn advance_changes(
         &mut self,
         context: &mut Context,
         state: &TopologyState,
         input: RoundInput,
         is_cut_waiting: bool,
-        is_leader_new: bool,
     ) -> Vec<TopologyCommand> {
         let now = context.now.monotonic;
         if !std::mem::replace(&mut self.has_current_runs, true) {
@@ -124,10 +122,7 @@ impl TopologyCoordinator {
                 let mut nodes = input
                     .observations
                     .list_outdated_nodes(input.view, view_version);
-                let lacks_reports = is_leader_new
-                    && input.observations.count_live_members(input.view)
-                        < input.view.iter_members().count();
-                deadline <= now || (!lacks_reports && nodes.next().is_none())
+                deadline <= now || nodes.next().is_none()
             });
         let is_propagated = self.removal_propagation.is_none();
         let is_due = |&mut (_, deadline, version): &mut _| {
@@ -260,7 +255,8 @@ impl Run {
                 && let Some(node) = input
                     .observations
                     .list_outdated_nodes(input.view, self.view_version)
-                    .next()
+                    // A recalled region does not tick, so it must not wait for a lost leader's report.
+                    .find(|&node| input.observations.get_live_report(node).is_some())
             {
                 self.schedule_round(now, format!("node {node} has not received the new regions"));
                 return None;
