@@ -259,7 +259,14 @@ impl Driver {
         self.read_clock_if_running(self.lock_state())
     }
 
-    fn read_clock_if_running<'a>(&self, state: StateGuard<'a>) -> Option<(StateGuard<'a>, Now)> {
+    fn read_clock_if_running<'a>(
+        &self,
+        mut state: StateGuard<'a>,
+    ) -> Option<(StateGuard<'a>, Now)> {
+        let busy_time = state.get_total_hold();
+        if let Some(core) = state.core.as_node_mut() {
+            core.set_busy_time(busy_time);
+        }
         state
             .exit_result
             .is_none()

@@ -138,6 +138,11 @@ impl<'a, T> NodeGuard<'a, T> {
         self.contents.holds
     }
 
+    /// Returns the sum of all earlier holds.
+    pub fn get_total_hold(&self) -> Duration {
+        self.contents.holds.get_sum()
+    }
+
     /// Returns the longest hold that has ended since the previous call.
     pub fn take_max_hold(&mut self) -> Duration {
         std::mem::take(&mut self.contents.max_hold)

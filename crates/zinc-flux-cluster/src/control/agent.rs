@@ -47,6 +47,7 @@ pub(super) struct Agent {
     pub has_reached_directory: bool,
     pub access: AccessMonitor,
     pub config_status: ConfigStatus,
+    pub busy_time: Duration,
     pub partner_silence: PartnerSilence,
     cache: ViewCache,
     /// Whether the process found a view on its disk.
@@ -74,6 +75,7 @@ impl Agent {
             has_reached_directory: false,
             access: AccessMonitor::default(),
             config_status: ConfigStatus::default(),
+            busy_time: Duration::ZERO,
             partner_silence: PartnerSilence::default(),
             has_stored_view: cache.view.world.is_some(),
             cache,
@@ -331,6 +333,7 @@ impl Agent {
             certificate_expiry: self
                 .config_status
                 .compute_certificate_expiry(context.now.unix),
+            busy_time: self.busy_time,
             delays: match context.config.tuning.avoid_slow_nodes {
                 true => regions.get_delays(context.now.monotonic),
                 false => Default::default(),

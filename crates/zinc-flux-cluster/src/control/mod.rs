@@ -161,6 +161,10 @@ impl Control {
         self.agent.config_status = status;
     }
 
+    pub(crate) fn set_busy_time(&mut self, busy_time: Duration) {
+        self.agent.busy_time = busy_time;
+    }
+
     pub(crate) fn get_removed_nodes(&self) -> &[NodeId] {
         self.agent.get_removed_nodes()
     }

@@ -140,6 +140,8 @@ pub struct NodeReport {
     pub(crate) position: ReportPosition,
     pub(crate) groups: Vec<(GroupId, GroupEntry)>,
     pub(crate) delays: NodeDelays,
+    /// The total time for which the process has held the node's lock.
+    pub(crate) busy_time: Duration,
 }
 
 impl NodeReport {

@@ -51,6 +51,12 @@ impl NodeCore {
         self.control.set_config_status(status);
     }
 
+    /// Sets the total time for which calls of this core have run. Placement derives the cost of commands from
+    /// it, and otherwise assumes the least one.
+    pub fn set_busy_time(&mut self, busy_time: Duration) {
+        self.control.set_busy_time(busy_time);
+    }
+
     /// Returns the removed nodes in ascending order. A driver must refuse their connections.
     pub fn get_removed_nodes(&self) -> &[NodeId] {
         self.control.get_removed_nodes()

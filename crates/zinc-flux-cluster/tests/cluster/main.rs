@@ -20,6 +20,7 @@ mod healing;
 mod health;
 mod healthy_hosts;
 mod history;
+mod hot_regions;
 mod idle_accounts;
 mod idle_groups;
 mod known_limits;

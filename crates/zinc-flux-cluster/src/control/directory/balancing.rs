@@ -3,7 +3,9 @@
 //! Invariant: only an overloaded leader makes a region move beyond a budget, and only that or a slow
 //! one before its cooldown has ended.
 
+mod command_costs;
 mod move_budget;
+mod surge;
 
 use std::time::Duration;
 
@@ -16,7 +18,10 @@ use super::slow_nodes::SlowNodes;
 use crate::control::observations::Observations;
 use crate::control::placement::{Planner, RegionLoad};
 use crate::message::{ClusterView, ReplicaNodes};
+use command_costs::CommandCosts;
 use move_budget::MoveBudget;
+pub(super) use move_budget::RecentChanges;
+use surge::SurgeDetector;
 
 /// Packing and balancing may move one region in this many, or the minimum, per minute.
 const REGIONS_PER_MOVE: usize = 5;
@@ -27,6 +32,8 @@ const FAST_REGIONS_PER_EVACUATION: usize = 2;
 const MIN_EVACUATION_COUNT: usize = 128;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
+/// The time after a placement change for which a region keeps the cost of its commands.
+const COST_MEASUREMENT_DELAY: Duration = Duration::from_secs(15);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
@@ -42,6 +49,8 @@ pub(super) struct Balancer {
     catch_up_end_time: Duration,
     pub max_fast_region_count: u32,
     meters: FxHashMap<RegionId, RegionMeter>,
+    command_costs: CommandCosts,
+    surge: SurgeDetector,
     change_times: FxHashMap<GroupId, Duration>,
     /// When each planned packing move may begin.
     move_start_times: FxHashMap<GroupId, Duration>,
@@ -57,6 +66,8 @@ impl Balancer {
             catch_up_end_time: now,
             max_fast_region_count,
             meters: FxHashMap::default(),
+            command_costs: CommandCosts::default(),
+            surge: SurgeDetector::default(),
             change_times: FxHashMap::default(),
             move_start_times: FxHashMap::default(),
             slow_nodes: SlowNodes::default(),
@@ -67,6 +78,15 @@ impl Balancer {
 
     pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
         self.change_times.insert(group, now);
+    }
+
+    /// Continues the cooldowns and the budgets of the directory's previous leader. The causes of its
+    /// `changes` are unknown, so each counts against both budgets.
+    pub fn inherit_changes(&mut self, now: Duration, changes: &RecentChanges) {
+        self.change_times.extend(changes.iter_changes(now));
+        for budget in [&mut self.budget, &mut self.evacuation_budget] {
+            *budget = MoveBudget::with_spent_moves(now, changes.iter_changes(now).count());
+        }
     }
 
     /// Returns whether the move of `group` is planned, and must not begin yet.
@@ -97,7 +117,9 @@ impl Balancer {
         region_loads: &[RegionLoad],
         planner: &mut Planner,
     ) {
-        for node in (self.slow_nodes).update_verdicts(view, observations, region_loads) {
+        let is_excused = self.surge.explains_delays(observations.now);
+        for node in (self.slow_nodes).update_verdicts(view, observations, region_loads, is_excused)
+        {
             planner.mark_slow(node);
         }
     }
@@ -117,7 +139,7 @@ impl Balancer {
             .saturating_sub(view.iter_groups().filter(is_moving).count());
         let change_count = planner.get_changes().len();
         self.plan_urgent_moves(view, observations, planner, max_move_count);
-        if is_balancing {
+        if is_balancing && !self.surge.is_burst() {
             let urgent_count = planner.get_changes().len() - change_count;
             let max_move_count = max_move_count.saturating_sub(urgent_count);
             self.plan_budgeted_moves(view, observations, planner, max_move_count);
@@ -135,7 +157,7 @@ impl Balancer {
         let capacity = planner.count_fast_regions() / FAST_REGIONS_PER_EVACUATION;
         budget.refill(observations.now, capacity.max(MIN_EVACUATION_COUNT));
         let change_count = planner.get_changes().len();
-        for group in planner.plan_evacuation(true, max_move_count, budget.count_remaining_moves()) {
+        for group in planner.plan_evacuation(max_move_count, budget.count_remaining_moves()) {
             self.slow_nodes.record_move(observations.now, group);
         }
         budget.spend_moves(planner.get_changes().len() - change_count);
@@ -148,7 +170,7 @@ impl Balancer {
             }
         }
         planner.record_cause("shard on a slow node");
-        planner.plan_isolation(true, max_move_count);
+        planner.plan_isolation(max_move_count);
         planner.record_cause("isolation");
     }
 
@@ -213,12 +235,52 @@ impl Balancer {
         }
     }
 
+    /// Apportions each node's busy time to the commands of its regions, unless they are in a burst.
+    fn measure_commands(&mut self, view: &ClusterView, observations: &Observations) {
+        let now = observations.now;
+        let mut regions = Vec::with_capacity(view.regions.len());
+        let mut total_rate = None;
+        for (&id, region) in &view.regions {
+            let group = GroupId(id.0);
+            if let Some(status) = observations.get_region_status(group) {
+                let meter = self.meters.entry(id).or_default();
+                meter.count_commands(now, status);
+                if let Some(rate) = meter.latest_command_rate {
+                    *total_rate.get_or_insert(0.0) += rate;
+                }
+                regions.push((id, observations.get_leader(group), &region.nodes, status));
+            }
+        }
+        if let Some(rate) = total_rate {
+            self.surge.record_rate(now, rate);
+        }
+        if self.surge.is_burst() {
+            return self.command_costs.skip_round();
+        }
+        let costs = &mut self.command_costs;
+        costs.begin_round(view.iter_members().map(|(node, _)| node), observations);
+        for &(id, leader, nodes, status) in &regions {
+            let rate = self.meters.entry(id).or_default().update_command_rate();
+            if let Some(leader) = leader {
+                costs.add_region(leader, nodes, rate, status.tick_rate.get_hz());
+            }
+        }
+        for (id, leader, ..) in regions {
+            // The busy time of a new leader reflects the region only after some rounds.
+            let has_moved = (self.change_times.get(&GroupId(id.0)))
+                .is_some_and(|&time| now < time + COST_MEASUREMENT_DELAY);
+            let cost = leader.and_then(|leader| costs.compute_cost(leader));
+            (self.meters.entry(id).or_default()).price_commands(cost.filter(|_| !has_moved));
+        }
+    }
+
     pub fn update_region_loads(
         &mut self,
         view: &ClusterView,
         observations: &Observations,
     ) -> Vec<RegionLoad> {
         self.meters.retain(|id, _| view.regions.contains_key(id));
+        self.measure_commands(view, observations);
         let loads = view.regions.iter().map(|(&id, region)| {
             let group = GroupId(id.0);
             let is_movable = !region.is_pinned
@@ -226,13 +288,14 @@ impl Balancer {
                 && observations.is_settled_on(group, &region.nodes);
             let meter = self.meters.entry(id).or_default();
             if let Some(status) = observations.get_region_status(group) {
-                meter.record_status(observations.now, status);
+                meter.record_status(status);
             }
             RegionLoad {
                 leader: (observations.get_leader(group)).filter(|_| {
                     !region.is_pinned && observations.is_placed_on(group, &region.nodes)
                 }),
                 command_load: meter.command_load,
+                min_command_load: meter.min_command_load,
                 demand: meter.demand,
                 is_measured: meter.is_measured(),
                 is_movable,

@@ -41,12 +41,14 @@ use crate::error::FatalError;
 use crate::message::peer::PeerRequest;
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
+use balancing::RecentChanges;
 pub(crate) use jobs::DirectoryJob;
 pub(super) use jobs::needs_job;
 use jobs::{DeferredInput, JobState};
 use leader::DirectoryLeader;
 use reads::{ReadKind, UnconfirmedReads};
 pub(super) use request_results::RequestResults;
+use state::DirectoryCommand;
 pub(super) use state::DirectoryState;
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ pub(super) struct Directory {
     state: DirectoryState,
     leader: Option<Box<DirectoryLeader>>,
     reads: UnconfirmedReads,
+    recent_changes: RecentChanges,
     /// Present while a job has `state` and `leader`.
     job_state: Option<JobState>,
 }
@@ -76,11 +79,15 @@ impl Directory {
                 context.replication.set_host_ready(GroupId::DIRECTORY, true);
             }
             GroupEvent::Committed { id, data, .. } => {
-                let command =
+                let command: DirectoryCommand =
                     postcard::from_bytes(&data).map_err(|source| FatalError::InvalidDirectory {
                         index: id.index,
                         source,
                     })?;
+                if let DirectoryCommand::SetPlacements { changes, .. } = command.strip_key() {
+                    let groups = changes.iter().map(|&(group, _)| group);
+                    (self.recent_changes).record_changes(context.now.monotonic, groups);
+                }
                 match &mut self.leader {
                     Some(leader) => leader.apply_command(context, &mut self.state, id, command),
                     // Only the leader has a caller that needs the refusal.
@@ -88,7 +95,10 @@ impl Directory {
                 }
             }
             GroupEvent::LeadershipAcquired { term, .. } => {
-                self.leader = Some(Box::new(DirectoryLeader::new(context, &self.state, term)))
+                let mut leader = Box::new(DirectoryLeader::new(context, &self.state, term));
+                (leader.scheduler.balancer)
+                    .inherit_changes(context.now.monotonic, &self.recent_changes);
+                self.leader = Some(leader);
             }
             GroupEvent::ReadReady { token, .. } => self.reads.finish_read(context, token),
             GroupEvent::LeadershipLost { .. } => self.end_leadership(context),

@@ -25,6 +25,10 @@ const MEMBERS_PER_SLOW_NODE: usize = 3;
 const MIN_SLOW_NODE_LIMIT: usize = 4;
 /// The cores in commands above which a node may delay its own timers and syncs.
 const HIGH_COMMAND_LOAD: f64 = 0.25;
+/// In one round, a node may just be the first to report a common delay.
+const MIN_ROUND_COUNT: u32 = 2;
+/// The rounds for a node whose machine is not slow. Its own snapshots or compactions last for seconds.
+const MIN_LONE_ROUND_COUNT: u32 = 7;
 /// The time for which a slow node receives no region to lead, at first.
 const MIN_NODE_PENALTY: Duration = Duration::from_secs(120);
 /// A penalty also lasts this long after the node's latest delay.
@@ -70,7 +74,8 @@ struct NodeSummary {
 pub(super) struct SlowNodes {
     node_penalties: BTreeMap<NodeId, Penalty>,
     region_penalties: FxHashMap<GroupId, Penalty>,
-    previous_outliers: BTreeSet<NodeId>,
+    /// The number of consecutive rounds in which each node has been an outlier.
+    outlier_round_counts: BTreeMap<NodeId, u32>,
     /// When each node last led a high load, and when its replicas last ran many commands.
     high_load_times: BTreeMap<NodeId, Duration>,
     high_command_times: BTreeMap<NodeId, Duration>,
@@ -83,24 +88,30 @@ impl SlowNodes {
     }
 
     /// Judges the latest reports, and returns the slow nodes. `region_loads` is in order of ID.
+    /// If the delays are `is_excused`, no node becomes slow.
     pub fn update_verdicts(
         &mut self,
         view: &ClusterView,
         observations: &Observations,
         region_loads: &[RegionLoad],
+        is_excused: bool,
     ) -> Vec<NodeId> {
         let now = observations.now;
         (self.node_penalties).retain(|_, penalty| now < penalty.end_time + MAX_PENALTY);
         (self.region_penalties).retain(|_, penalty| now < penalty.end_time + MAX_PENALTY);
         let (summaries, min_period) = self.summarize_nodes(view, observations, region_loads);
         let mut outliers = self.find_outliers(now, &summaries, min_period);
-        // In one round, a node may just be the first to report a common delay.
-        let previous_outliers = std::mem::replace(&mut self.previous_outliers, outliers.clone());
-        outliers.retain(|node| previous_outliers.contains(node));
+        outliers.retain(|&node| !is_excused || self.is_slow(now, node));
+        let get_count = |node| self.outlier_round_counts.get(node).copied().unwrap_or(0);
+        self.outlier_round_counts =
+            (outliers.iter().map(|node| (*node, get_count(node) + 1))).collect();
+        outliers.retain(|node| self.outlier_round_counts[node] >= MIN_ROUND_COUNT);
+        let is_persistent = |node: &NodeId| self.outlier_round_counts[node] >= MIN_LONE_ROUND_COUNT;
+        let persistent_outliers = outliers.iter().copied().filter(is_persistent).collect();
         let max_slow_count = (summaries.len() / MEMBERS_PER_SLOW_NODE)
             .max(MIN_SLOW_NODE_LIMIT)
             .min((view.iter_members().count() / MEMBERS_PER_SLOW_NODE).max(1));
-        for nodes in group_by_machine(view, &summaries, &outliers) {
+        for nodes in group_by_machine(view, &summaries, &outliers, &persistent_outliers) {
             let slow_count = (summaries.keys().filter(|&&node| self.is_slow(now, node))).count();
             let is_known = nodes.iter().any(|&node| self.is_slow(now, node));
             if !is_known {
@@ -154,11 +165,11 @@ impl SlowNodes {
                     ..NodeSummary::default()
                 });
                 summary.has_fast_replica |= is_fast;
-                summary.command_load += load.command_load;
+                summary.command_load += load.min_command_load;
                 if node != leader {
                     continue;
                 }
-                summary.led_load += load.demand.load;
+                summary.led_load += load.compute_burst_load();
                 if !is_fast {
                     continue;
                 }
@@ -211,7 +222,11 @@ impl SlowNodes {
         let mut leaders = list_nodes(2, |delays| delays.tick);
         leaders.retain(|leader| {
             let mut followers = summaries[leader].followers.iter();
-            !followers.any(|node| outliers.contains(node) || self.is_slow(now, *node))
+            !followers.any(|node| {
+                outliers.contains(node)
+                    || self.is_slow(now, *node)
+                    || self.high_load_times.contains_key(node)
+            })
         });
         outliers.extend(leaders);
         outliers
@@ -247,11 +262,12 @@ fn list_delayed_nodes(
 }
 
 /// Returns the slow nodes of each machine with `outliers`: all its nodes, idle ones too, if most of
-/// the measured ones are outliers.
+/// the measured ones are outliers, and otherwise its `persistent_outliers`.
 fn group_by_machine(
     view: &ClusterView,
     summaries: &BTreeMap<NodeId, NodeSummary>,
     outliers: &BTreeSet<NodeId>,
+    persistent_outliers: &BTreeSet<NodeId>,
 ) -> Vec<Vec<NodeId>> {
     let mut machines = BTreeMap::<_, Vec<_>>::new();
     for (node, member) in view.iter_members() {
@@ -265,7 +281,7 @@ fn group_by_machine(
     let slow_nodes = machines.into_values().map(|mut nodes| {
         let outlier_count = nodes.iter().filter(|node| outliers.contains(node)).count();
         if 2 * outlier_count <= nodes.iter().filter(is_measured).count() {
-            nodes.retain(|node| outliers.contains(node));
+            nodes.retain(|node| persistent_outliers.contains(node));
         }
         nodes
     });

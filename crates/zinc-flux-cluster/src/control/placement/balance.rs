@@ -14,6 +14,8 @@ use crate::message::ReplicaNodes;
 const MIN_LOAD_GAP: f64 = 0.25;
 /// The smallest difference that justifies a move, as a fraction of the busier node's load.
 pub(super) const MIN_RELATIVE_GAP: f64 = 0.25;
+/// Nodes whose loads differ by fewer cores are equally good targets.
+const MAX_IDLE_LOAD: f64 = 0.02;
 /// The load, in cores, at which a region or a node delays its own ticks.
 pub(in crate::control) const HIGH_LOAD: f64 = 0.5;
 
@@ -72,13 +74,18 @@ impl Planner<'_> {
 
     /// Returns a region of the busiest node that has a useful move, and the region's new leader.
     fn find_move(&self, metric: Metric) -> Option<(usize, NodeId)> {
-        let (least_loaded_node, min_load) = self.find_least_loaded_node(metric)?;
+        let (mut idle_node, min_load) = self.find_least_loaded_node(metric)?;
         let (_, min_core_load) = self.find_least_loaded_node(Metric::Load)?;
         let total_load: f64 = self
             .iter_targets()
             .map(|(_, load)| metric.measure_node(load))
             .sum();
         let mean_load = total_load / self.iter_targets().count() as f64;
+        if matches!(metric, Metric::Load) {
+            idle_node = self
+                .find_idle_node(mean_load.min(min_load + MAX_IDLE_LOAD))
+                .unwrap_or(idle_node);
+        }
         // Each move crosses the mean, so that load goes to an idle node directly and not in steps.
         let is_improvement = |source_load, target_load| {
             source_load > mean_load
@@ -112,7 +119,7 @@ impl Planner<'_> {
             for node in neighbor_leaders
                 .clone()
                 .chain(nodes[1..].iter().copied())
-                .chain([least_loaded_node])
+                .chain([idle_node])
             {
                 let target = &self.nodes[&node];
                 let half_gap = (source.demand.load - target.demand.load) / 2.0;
@@ -131,6 +138,9 @@ impl Planner<'_> {
                 };
                 let score = (
                     source_load,
+                    !self.has_heavy_replica(&[node]),
+                    // One hot region relieves a node as much as many others, and takes few borders along.
+                    matches!(metric, Metric::Load) && region.command_load >= half_gap / 4.0,
                     count_neighbors(node) - count_neighbors(nodes[0]),
                     nodes.contains(&node),
                 );
@@ -150,6 +160,23 @@ impl Planner<'_> {
         self.iter_eligible_nodes().filter(|(_, load)| !load.is_slow)
     }
 
+    /// Returns a node that leads less than `max_load`, on the machine with the least load.
+    fn find_idle_node(&self, max_load: f64) -> Option<NodeId> {
+        let candidates = self
+            .iter_targets()
+            .filter(|(_, load)| load.demand.load < max_load);
+        let rank_node = |&(node, load): &(NodeId, &NodeLoad)| {
+            let is_busy = load.heavy_replica_count > 0 || load.total_load > MAX_IDLE_LOAD;
+            // The bits of non-negative floats have the same order as their values.
+            (
+                is_busy,
+                self.rank_machine(node),
+                load.demand.load.max(0.0).to_bits(),
+            )
+        };
+        Some(candidates.min_by_key(rank_node)?.0)
+    }
+
     fn find_least_loaded_node(&self, metric: Metric) -> Option<(NodeId, f64)> {
         let loads = self
             .iter_targets()
@@ -166,7 +193,11 @@ impl Planner<'_> {
         };
         let rank_set = |nodes: &&ReplicaNodes| {
             let counts = nodes.iter().map(|node| self.nodes[node].replica_count);
-            (self.has_slow_node(nodes), counts.max())
+            (
+                self.has_slow_node(nodes),
+                self.has_heavy_replica(nodes),
+                counts.max(),
+            )
         };
         let own_set = Some(self.get_region_nodes(region_index)).filter(is_usable);
         let all_sets = (0..self.region_loads.len()).map(|index| self.get_region_nodes(index));

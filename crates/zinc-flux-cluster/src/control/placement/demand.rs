@@ -21,6 +21,8 @@ const MAX_SLOW_TICK_TIME: Duration = Duration::from_millis(16);
 const MAX_STATE_BYTES: f64 = (16 << 20) as f64;
 /// The least time that a tick takes per cell and quantity, as measured with trivial physics.
 const MIN_TICK_COST_PER_VALUE: Duration = Duration::from_nanos(4);
+/// The time that a leader takes to replicate one tick and to exchange its frames.
+const TICK_REPLICATION_COST: Duration = Duration::from_micros(150);
 /// Covers the rounding of tick rates and of sums.
 const TOLERANCE: f64 = 1.001;
 
@@ -83,6 +85,11 @@ impl Demand {
             load: MAX_LOAD,
             slow_tick_s: MAX_SLOW_TICK_TIME.as_secs_f64(),
         }
+    }
+
+    /// Returns the cores that a leader takes for the records and frames of the fast ticks.
+    pub(super) fn estimate_replication_load(self) -> f64 {
+        self.fast_region_count * REFERENCE_TICK_HZ * TICK_REPLICATION_COST.as_secs_f64()
     }
 
     pub(super) fn is_fast(self) -> bool {

@@ -28,11 +28,10 @@ impl Planner<'_> {
     }
 
     /// Gives up to `max_region_count` regions of slow nodes a leader and a follower that are not slow. At most
-    /// `max_move_count` go to another replica set, because their own is too busy. Without
-    /// `may_copy`, only leaderships move. Returns the fast regions that get another leader.
+    /// `max_move_count` go to another replica set, because their own is too busy.
+    /// Returns the fast regions that get another leader.
     pub fn plan_evacuation(
         &mut self,
-        may_copy: bool,
         max_move_count: usize,
         max_region_count: usize,
     ) -> Vec<GroupId> {
@@ -56,7 +55,7 @@ impl Planner<'_> {
                 Reverse(self.region_loads[region].command_load.to_bits()),
             )
         });
-        let mut remaining_count = if may_copy { max_move_count } else { 0 };
+        let mut remaining_count = max_move_count;
         let (mut repaired_sets, mut moved_groups) = (BTreeMap::new(), Vec::new());
         let max_change_count = self.changes.len().saturating_add(max_region_count);
         for region in regions {
@@ -66,12 +65,10 @@ impl Planner<'_> {
             let old_nodes = self.get_region_nodes(region).clone();
             let mut set = old_nodes.clone();
             set.sort_unstable();
-            if may_copy {
-                let entry = repaired_sets.entry(set);
-                set = entry
-                    .or_insert_with_key(|set| self.restore_quorum(set))
-                    .clone();
-            }
+            let entry = repaired_sets.entry(set);
+            let set = entry
+                .or_insert_with_key(|set| self.restore_quorum(set))
+                .clone();
             let mut nodes = set
                 .contains(&old_nodes[0])
                 .then(|| rotate_to_leader(&set, old_nodes[0]));

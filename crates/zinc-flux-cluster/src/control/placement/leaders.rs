@@ -17,7 +17,8 @@ impl Planner<'_> {
     /// Returns whether `region` would be alone on `node`, or all regions there would be light.
     pub(super) fn can_share(&self, node: NodeId, region: usize) -> bool {
         let led_regions = &self.nodes[&node].led_regions;
-        let is_light = |&region: &usize| self.region_loads[region].demand.load < MAX_LIGHT_LOAD;
+        let is_light =
+            |&region: &usize| self.region_loads[region].compute_burst_load() < MAX_LIGHT_LOAD;
         led_regions.is_empty() || led_regions.iter().chain([&region]).all(is_light)
     }
 

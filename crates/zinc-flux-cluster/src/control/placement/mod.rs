@@ -25,7 +25,7 @@ pub(super) use demand::Demand;
 pub(super) use hosts::{HostInput, HostPlanner, RegionInput};
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
 pub(super) use new_world::{place_new_world, place_on_storage_nodes};
-pub(super) use planner::{Availability, Planner, RegionLoad};
+pub(super) use planner::{Availability, FOLLOWER_SHARE, Planner, RegionLoad};
 pub(super) use repair::{Repair, RepairLimits};
 pub(super) use topology::Topology;
 

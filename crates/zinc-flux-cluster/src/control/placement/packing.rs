@@ -225,6 +225,7 @@ impl Planner<'_> {
         nodes.sort_by_key(|node| {
             (
                 directory_nodes.contains(node),
+                self.rank_machine(*node),
                 replica_counts[get_machine(*node)],
             )
         });

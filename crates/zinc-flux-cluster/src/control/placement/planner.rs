@@ -6,8 +6,15 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::demand::{Demand, MIN_LEADER_COUNT};
-use super::{REPLICA_COUNT, Topology};
+use super::{HIGH_LOAD, REPLICA_COUNT, Topology};
 use crate::message::{ClusterView, RegionPlacement, ReplicaNodes, get_group_id};
+
+/// A follower takes this share of the time that its leader needs for commands and replication.
+pub(in crate::control) const FOLLOWER_SHARE: f64 = 0.25;
+/// Commands count this many times towards [`HIGH_LOAD`], so that four times as many fit into one core.
+const BURST_FACTOR: f64 = 2.0;
+/// Machines whose loads differ by fewer cores are equally busy.
+const MACHINE_LOAD_STEP: f64 = 0.125;
 
 /// What placement may do with a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,13 +32,35 @@ pub(in crate::control) enum Availability {
 pub(in crate::control) struct RegionLoad {
     /// The current leader, if the region is not pinned and has exactly its intended replicas.
     pub leader: Option<NodeId>,
-    /// The recent time in commands, as a fraction of one core.
+    /// The part of `demand.load` that is commands.
     pub command_load: f64,
+    /// The cores that the latest commands would take if all were local.
+    pub min_command_load: f64,
     /// Whether balancing may move the region now.
     pub is_movable: bool,
     pub demand: Demand,
     /// Whether `demand` includes the measured cost of a tick.
     pub is_measured: bool,
+}
+
+impl RegionLoad {
+    /// Returns the load with room for a burst of commands.
+    pub fn compute_burst_load(&self) -> f64 {
+        self.demand.load + self.command_load * (BURST_FACTOR - 1.0)
+    }
+
+    pub(super) fn is_heavy(&self) -> bool {
+        self.compute_burst_load() >= HIGH_LOAD
+    }
+
+    /// Returns the cores that one replica takes, with the replication of its ticks.
+    pub(super) fn estimate_replica_load(&self, is_leader: bool) -> f64 {
+        let replication_load = self.demand.estimate_replication_load();
+        match is_leader {
+            true => replication_load + self.demand.load,
+            false => (replication_load + self.command_load) * FOLLOWER_SHARE,
+        }
+    }
 }
 
 pub(super) struct NodeLoad {
@@ -42,6 +71,10 @@ pub(super) struct NodeLoad {
     /// The sum over `led_regions`.
     pub demand: Demand,
     pub replica_count: usize,
+    /// The replicas of heavy regions, led or not.
+    pub heavy_replica_count: usize,
+    /// The cores that all its replicas take.
+    pub total_load: f64,
 }
 
 /// Accumulates one round of placement changes.
@@ -49,6 +82,8 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) view: &'a ClusterView,
     pub(super) topology: Topology,
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
+    /// By machine index, the sum of the nodes' `total_load`.
+    machine_loads: Vec<f64>,
     /// In order of ID. The planner names a region by its index here.
     pub(super) regions: Vec<(RegionId, &'a RegionPlacement)>,
     pub(super) region_loads: &'a [RegionLoad],
@@ -77,6 +112,8 @@ impl<'a> Planner<'a> {
                     led_regions: BTreeSet::new(),
                     demand: Demand::default(),
                     replica_count: 0,
+                    heavy_replica_count: 0,
+                    total_load: 0.0,
                 },
             )
         });
@@ -88,6 +125,7 @@ impl<'a> Planner<'a> {
             view,
             topology: Topology::new(&view.members),
             nodes: nodes.collect(),
+            machine_loads: vec![0.0; view.members.len()],
             regions: view
                 .regions
                 .iter()
@@ -128,6 +166,16 @@ impl<'a> Planner<'a> {
 
     pub(super) fn can_lead(&self, node: NodeId) -> bool {
         self.is_eligible(node) && !self.nodes[&node].is_slow
+    }
+
+    /// Returns the load of the machine of `node` in steps, so that noise does not decide between machines.
+    pub(super) fn rank_machine(&self, node: NodeId) -> u64 {
+        (self.machine_loads[self.topology.get_domain(node).machine_index] / MACHINE_LOAD_STEP)
+            as u64
+    }
+
+    pub(super) fn has_heavy_replica(&self, nodes: &[NodeId]) -> bool {
+        (nodes.iter()).any(|node| self.nodes[node].heavy_replica_count > 0)
     }
 
     pub(super) fn has_slow_node(&self, nodes: &[NodeId]) -> bool {
@@ -205,6 +253,13 @@ impl<'a> Planner<'a> {
                 .get_mut(node)
                 .expect("placements name only members");
             load.replica_count = load.replica_count.saturating_add_signed(sign.into());
+            if region.is_heavy() {
+                load.heavy_replica_count =
+                    load.heavy_replica_count.saturating_add_signed(sign.into());
+            }
+            let change = region.estimate_replica_load(index == 0) * f64::from(sign);
+            load.total_load += change;
+            self.machine_loads[self.topology.get_domain(*node).machine_index] += change;
             if index > 0 {
                 continue;
             }

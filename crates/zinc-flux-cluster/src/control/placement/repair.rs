@@ -141,7 +141,7 @@ impl Planner<'_> {
         });
     }
 
-    /// Orders `candidates` by their health, their replicas and then those of their machine.
+    /// Orders `candidates` by their health, their replicas and then the load of their machine.
     fn sort_by_preference(&self, candidates: &mut [NodeId]) {
         if candidates.is_empty() {
             return;
@@ -154,7 +154,9 @@ impl Planner<'_> {
         candidates.sort_by_cached_key(|&node| {
             (
                 !self.can_lead(node),
+                self.has_heavy_replica(&[node]),
                 self.nodes[&node].replica_count,
+                self.rank_machine(node),
                 machine_counts[get_machine(node)],
             )
         });

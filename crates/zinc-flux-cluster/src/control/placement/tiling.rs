@@ -64,8 +64,9 @@ impl<'a> Tiling<'a> {
     /// Makes the nodes of `set` available, with the regions that they keep. A node gets one tile.
     pub fn add_set(&mut self, set: &[NodeId]) {
         let set_index = self.tiles.len();
+        let is_isolated = self.planner.has_heavy_replica(set);
         for &node in set {
-            if !self.planner.can_lead(node) || self.has_node(node) {
+            if is_isolated || !self.planner.can_lead(node) || self.has_node(node) {
                 continue;
             }
             self.tiles.push(Tile {

@@ -1,12 +1,32 @@
 //! Limits the moves that no failure requires.
 //!
-//! Invariant: a budget permits its capacity at once, and as much per minute after that.
+//! Invariant: a budget permits its capacity at once, and as much per minute after that, whichever
+//! replica leads the directory.
 
 use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_replication::GroupId;
 
 const REFILL_DURATION: Duration = Duration::from_secs(60);
 /// Replica sets are emptied only after they have been surplus for this long.
 const MIN_SURPLUS_DURATION: Duration = Duration::from_secs(30);
+
+/// When this replica of the directory last applied a change of each group, within [`REFILL_DURATION`].
+#[derive(Default)]
+pub(in crate::control::directory) struct RecentChanges(FxHashMap<GroupId, Duration>);
+
+impl RecentChanges {
+    pub fn record_changes(&mut self, now: Duration, groups: impl Iterator<Item = GroupId>) {
+        self.0.retain(|_, time| now < *time + REFILL_DURATION);
+        self.0.extend(groups.map(|group| (group, now)));
+    }
+
+    pub fn iter_changes(&self, now: Duration) -> impl Iterator<Item = (GroupId, Duration)> {
+        let changes = self.0.iter().map(|(&group, &time)| (group, time));
+        changes.filter(move |&(_, time)| now < time + REFILL_DURATION)
+    }
+}
 
 /// A token bucket of moves, which starts full.
 #[derive(Default)]
@@ -19,11 +39,19 @@ pub(super) struct MoveBudget {
 }
 
 impl MoveBudget {
+    pub fn with_spent_moves(now: Duration, move_count: usize) -> Self {
+        Self {
+            spent_count: move_count as f64,
+            refill_time: now,
+            ..Self::default()
+        }
+    }
+
     pub fn refill(&mut self, now: Duration, capacity: usize) {
         self.capacity = capacity;
         let elapsed = now - std::mem::replace(&mut self.refill_time, now);
         let refill_count = self.capacity as f64 * elapsed.div_duration_f64(REFILL_DURATION);
-        self.spent_count = (self.spent_count - refill_count).max(0.0);
+        self.spent_count = (self.spent_count.min(capacity as f64) - refill_count).max(0.0);
     }
 
     pub fn count_remaining_moves(&self) -> usize {
