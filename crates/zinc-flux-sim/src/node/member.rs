@@ -18,6 +18,9 @@ use super::streams::{Segment, StreamId, Streams};
 use super::{Environment, Input, NEXT_FORMAT_VERSION, NodeContext};
 use crate::FaultPath;
 
+/// What placement is told of each run of the core, which takes no virtual time.
+const BUSY_TIME_PER_RUN: Duration = Duration::from_micros(20);
+
 pub(super) struct Member {
     core: NodeCore,
     disk: SimulatedFileSystem,
@@ -31,6 +34,7 @@ pub(super) struct Member {
     session_streams: BTreeMap<SessionId, StreamId>,
     /// The counters at the first sample, which exclude the world's creation from the coverage.
     initial_counters: Option<ReplicationCounters>,
+    busy_time: Duration,
 }
 
 /// Returns whether `core` has stopped because its release lacks the active format.
@@ -92,6 +96,7 @@ impl Member {
             sessions: BTreeMap::new(),
             session_streams: BTreeMap::new(),
             initial_counters: None,
+            busy_time: Duration::ZERO,
         })
     }
 
@@ -274,6 +279,8 @@ impl Role for Member {
         context: &mut NodeContext,
     ) -> ControlFlow<()> {
         let now = context.read_clocks(environment);
+        self.busy_time += BUSY_TIME_PER_RUN;
+        self.core.set_busy_time(self.busy_time);
         self.core.process(now);
         if self.pending_write.is_none() && self.core.process_idle_work(|| now) {
             self.core.process(now);

@@ -89,6 +89,13 @@ impl Balancer {
         }
     }
 
+    /// Iterates over the groups in their cooldown, each with the time of its placement change.
+    pub fn iter_changes(&self) -> impl Iterator<Item = (GroupId, Duration)> {
+        self.change_times
+            .iter()
+            .map(|(&group, &time)| (group, time))
+    }
+
     /// Returns whether the move of `group` is planned, and must not begin yet.
     pub fn is_move_delayed(&self, now: Duration, group: GroupId) -> bool {
         (self.move_start_times.get(&group)).is_some_and(|&time| now < time)

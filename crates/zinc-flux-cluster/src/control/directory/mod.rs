@@ -19,6 +19,7 @@ mod leader;
 mod quantities;
 mod reads;
 mod region_meter;
+mod repair_pacing;
 mod request_keys;
 mod request_results;
 mod round_pacer;

@@ -11,6 +11,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 use super::balancing::Balancer;
 use super::directives::DirectivePlanner;
 use super::healing::Healer;
+use super::repair_pacing::count_permitted_repairs;
 use super::shards::plan_shard_move;
 use crate::control::observations::Observations;
 use crate::control::placement::{Planner, REPLICA_COUNT, Topology};
@@ -74,8 +75,14 @@ impl Scheduler {
         (self.balancer).mark_slow_nodes(view, observations, &region_loads, &mut planner);
         let topology = Topology::new(&view.members);
         let limits = self.healer.build_limits(view, observations, &topology);
-        let repairs =
+        let mut repairs =
             (self.healer).list_repairs(view, observations, &topology, limits.rack_count, moves);
+        let changes = self.balancer.iter_changes();
+        if let Some(max_count) =
+            count_permitted_repairs(view, observations, &topology, limits.rack_count, changes)
+        {
+            planner.postpone_repairs(&mut repairs, max_count);
+        }
         planner.plan_repairs(&repairs, &limits);
         planner.record_cause("repair");
         let repaired_groups = FxHashSet::from_iter(planner.iter_changed_groups());

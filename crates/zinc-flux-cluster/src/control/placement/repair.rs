@@ -6,10 +6,19 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{Availability, Planner, REPLICA_COUNT, is_same_node_set, rotate_to_leader};
 use crate::message::ReplicaNodes;
+
+/// The cores that the directory or a shard of the registry counts for in the order of repairs.
+const SHARD_LOAD: f64 = 0.1;
+/// Sets whose loads differ by fewer cores are equally urgent.
+const LOAD_STEP: f64 = 0.01;
+
+/// The survivors, the avoided nodes and the repairs of the groups that get the same substitutes.
+type RepairSet<'a> = (ReplicaNodes, &'a [NodeId], Vec<&'a Repair>);
 
 /// A group that has lost nodes, or spans too few racks. A group without a leader cannot change its
 /// membership, so it keeps its placement, which routing needs in order to find its replicas.
@@ -48,19 +57,53 @@ impl Planner<'_> {
         self.topology.count_racks(&Vec::from_iter(nodes))
     }
 
-    /// Gives each group of `repairs` a full set in distinct racks, as far as `limits` allow.
-    pub fn plan_repairs(&mut self, repairs: &[Repair], limits: &RepairLimits) {
+    /// Groups `repairs` by their surviving and their avoided nodes. The sets with the fewest survivors are
+    /// first, and then the busiest ones.
+    fn group_repairs<'r>(&self, repairs: &'r [Repair]) -> Vec<RepairSet<'r>> {
         let mut repairs_by_survivors = BTreeMap::<_, Vec<_>>::new();
         for repair in repairs {
             let mut survivors = repair.nodes.clone();
             survivors.retain(|node| !repair.lost_nodes.contains(node));
             // Of two nodes in one rack, the one that leads more regions stays.
             survivors.sort_by_key(|node| (Reverse(self.nodes[node].led_regions.len()), *node));
-            // The sets with the fewest survivors choose first.
-            let key = (survivors.len(), survivors, &repair.avoided_nodes);
+            let key = (survivors, &repair.avoided_nodes[..]);
             repairs_by_survivors.entry(key).or_default().push(repair);
         }
-        for ((_, survivors, avoided_nodes), repairs) in repairs_by_survivors {
+        let mut sets = Vec::from_iter(
+            (repairs_by_survivors.into_iter())
+                .map(|((survivors, avoided_nodes), repairs)| (survivors, avoided_nodes, repairs)),
+        );
+        let get_load = |repair: &&Repair| match self.find_index(repair.group) {
+            Some(region) => self.region_loads[region].estimate_replica_load(true),
+            None => SHARD_LOAD,
+        };
+        sets.sort_by_cached_key(|(survivors, _, repairs)| {
+            let load: f64 = repairs.iter().map(get_load).sum();
+            (survivors.len(), Reverse((load / LOAD_STEP) as u64))
+        });
+        sets
+    }
+
+    /// Drops the `repairs` of whole sets, the idlest first, until fewer than `max_count` precede the last set.
+    /// It keeps those of the directory, of abandoned moves and of groups without exactly two survivors.
+    pub fn postpone_repairs(&self, repairs: &mut Vec<Repair>, mut max_count: usize) {
+        let mut postponed_groups = FxHashSet::default();
+        for (survivors, _, repairs) in self.group_repairs(repairs) {
+            if max_count == 0 && survivors.len() == REPLICA_COUNT - 1 {
+                postponed_groups.extend(repairs.iter().map(|repair| repair.group));
+            }
+            max_count = max_count.saturating_sub(repairs.len());
+        }
+        postponed_groups.remove(&GroupId::DIRECTORY);
+        repairs.retain(|repair| {
+            !postponed_groups.contains(&repair.group)
+                || self.view.find_group_nodes(repair.group) != Some(&repair.nodes)
+        });
+    }
+
+    /// Gives each group of `repairs` a full set in distinct racks, as far as `limits` allow.
+    pub fn plan_repairs(&mut self, repairs: &[Repair], limits: &RepairLimits) {
+        for (survivors, avoided_nodes, repairs) in self.group_repairs(repairs) {
             let completed_nodes = self.complete_survivors(&survivors, avoided_nodes, limits);
             for repair in repairs {
                 // Without a substitute, a lost node stays in the set, because it may return.
@@ -88,11 +131,19 @@ impl Planner<'_> {
         self.changes.keys().copied()
     }
 
+    /// The leader that a failover has chosen stays, unless packing would soon copy the region away from it.
     fn choose_leader(&self, repair: &Repair, nodes: &[NodeId]) -> NodeId {
+        let region = self.find_index(repair.group);
+        let overflows = |node: NodeId| {
+            region.zip(self.capacity).is_some_and(|(region, capacity)| {
+                (self.nodes[&node].demand + self.region_loads[region].demand).overflows(capacity)
+            })
+        };
         let leader = nodes.iter().min_by_key(|&&node| {
             (
                 !self.is_eligible(node),
                 node != repair.nodes[0],
+                overflows(node),
                 node != repair.leader,
                 self.nodes[&node].led_regions.len(),
             )
