@@ -96,6 +96,7 @@ impl Scenario {
                 leader: (live_nodes.len() == REPLICA_COUNT && !region.is_pinned)
                     .then(|| region.nodes[0]),
                 command_load: 0.0,
+                min_command_load: 0.0,
                 is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
                 demand: Demand::for_region(
                     period,
@@ -116,8 +117,8 @@ impl Scenario {
         });
         self.plan_repairs(&mut planner);
         (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
-        planner.plan_evacuation(true, 4, self.max_evacuation_count);
-        planner.plan_isolation(true, 4);
+        planner.plan_evacuation(4, self.max_evacuation_count);
+        planner.plan_isolation(4);
         planner.plan_relief(10);
         planner.plan_consolidation(60);
         planner.plan_moves(4);
