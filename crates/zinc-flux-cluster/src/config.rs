@@ -176,6 +176,9 @@ pub struct Tuning {
     /// The memory for decoded accounts that are not in use. Beyond half of it, idle ones are evicted, and
     /// their state goes to the disk. `journal/account-pages.md` has the trade-off.
     pub account_cache_bytes: u64,
+    /// The memory for the idempotency keys, results and feeds of all replicas. Beyond it, the regions with
+    /// the most retain fewer. `journal/retention-budget.md` has the trade-off.
+    pub retained_command_bytes: u64,
 }
 
 impl Tuning {
@@ -213,6 +216,7 @@ impl Default for Tuning {
             max_full_mesh_node_count: 64,
             max_trade_connection_count: 1024,
             account_cache_bytes: 256 << 20,
+            retained_command_bytes: 768 << 20,
         }
     }
 }

@@ -37,6 +37,10 @@ pub struct CoreMetrics {
     pub loaded_account_count: u64,
     /// Idle accounts that have lost their decoded form. A leader counts each in two tables.
     pub evicted_account_count: u64,
+    /// The memory of the keys, results and feeds, as of its latest measurement.
+    pub retained_command_bytes: u64,
+    /// Requests that a region retain fewer commands.
+    pub retention_limit_count: u64,
     /// The approximate memory of the decoded accounts of regions that have many.
     pub decoded_account_bytes: u64,
     /// The memory of the packed accounts.

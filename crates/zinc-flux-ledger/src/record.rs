@@ -267,6 +267,8 @@ pub(crate) enum Event {
     HistoryTime(u64),
     /// The feed has a reader.
     RetainFeed,
+    /// Lowers the limit of the keys, results and feed to this many bytes each.
+    LimitRetention(u32),
 }
 
 impl<'a> Entry<'a> {

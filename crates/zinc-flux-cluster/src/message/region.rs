@@ -176,6 +176,8 @@ pub(crate) enum RegionPeerRequest {
     RefuseCarries(RegionId, Refusal),
     /// Logs that the feed has a reader. Returns `Committed`.
     RetainFeed,
+    /// Logs a lower limit of the retained commands, in bytes. Returns `Committed`.
+    LimitRetention(u32),
 }
 
 /// Anything that a region's leader serves.

@@ -29,6 +29,7 @@ use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
 use super::lease::{EventHistory, ReplicaParts, ValidationJob};
+use super::retention_budget::RetentionBudget;
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::state_jobs::StateJobs;
 use super::takeover::{TakeoverBudget, is_large_region};
@@ -71,6 +72,7 @@ pub(super) struct NodeCondition {
 /// The queues and budgets that the replicas of a node share.
 #[derive(Default)]
 pub(super) struct SharedResources {
+    pub retention_budget: RetentionBudget,
     pub backlogs: BacklogQueue,
     /// The regions whose backlog the next apply job takes.
     pub apply_job_regions: Vec<RegionId>,
@@ -484,7 +486,9 @@ impl Replica {
         } else {
             self.failures.query_leader(context, self.state.get_id());
         }
-        while let Some(leadership) = &mut self.leadership {
+        while let Some(leadership) = &mut self.leadership
+            && (leadership.server.parcel_gate).poll_open(context, &self.state)
+        {
             let (term, exchange) = (leadership.server.term, &mut leadership.server.exchange);
             (shared.frame_router).transmit_frames(context, term, exchange, &self.state);
             if self.is_blocked || !exchange.needs_current_state(&self.state) {

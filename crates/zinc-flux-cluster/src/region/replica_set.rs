@@ -113,9 +113,13 @@ impl ReplicaSet {
 
     /// Returns the regions in ascending order.
     pub fn list_regions(&self) -> Vec<RegionId> {
-        let mut regions: Vec<_> = self.entries.keys().copied().collect();
+        let mut regions = self.list_unordered_regions();
         regions.sort_unstable();
         regions
+    }
+
+    pub fn list_unordered_regions(&self) -> Vec<RegionId> {
+        self.entries.keys().copied().collect()
     }
 
     /// Returns the replica of `region` for modification, and queues it for `advance_dirty`.

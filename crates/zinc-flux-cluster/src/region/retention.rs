@@ -1,4 +1,4 @@
-//! The writes that a node sends to its own leaders, so that they retain and drop history and commands.
+//! The writes that a node sends to leaders, so that they retain and drop history and commands.
 //!
 //! Invariant: each is idempotent, and the read that needs it repeats it, so no result is awaited. They
 //! pass through the region's writer like any request, also if a remote host holds its lease.
@@ -21,6 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum RetentionKind {
     History,
     Feed,
+    Limit,
 }
 
 /// The latest request of each region and kind.

@@ -17,6 +17,7 @@ use super::commit_queue::{CommitQueue, CommittedTick};
 use super::delivery_sender::DeliverySender;
 use super::full_notices::FullNotices;
 use super::handover::Handover;
+use super::parcel_gate::ParcelGate;
 use super::reads::{ReadQueue, answer_read, needs_confirmation};
 use super::writer::build_ledger_config;
 use super::writer_context::{DeferredResponse, DeferredResponses, OutgoingRecord, WriterStatus};
@@ -40,6 +41,7 @@ pub(super) struct RegionServer {
     reads: ReadQueue,
     change_tracker: Option<Box<ChangeTracker>>,
     pub delivery_sender: DeliverySender,
+    pub parcel_gate: ParcelGate,
     pub closure_reporter: ClosureReporter,
     pub handover: Handover,
     full_notices: FullNotices,
@@ -61,6 +63,7 @@ impl RegionServer {
             reads: ReadQueue::default(),
             change_tracker: None,
             delivery_sender: DeliverySender::default(),
+            parcel_gate: ParcelGate::default(),
             closure_reporter: ClosureReporter::default(),
             handover: Handover::default(),
             full_notices: FullNotices::default(),
@@ -183,7 +186,9 @@ impl RegionServer {
         while let Some((reply_to, response)) = self.closure_reporter.poll_response() {
             self.send_response(context, state, reply_to, response);
         }
-        self.delivery_sender.send_batches(context, state);
+        if self.parcel_gate.poll_open(context, state) {
+            self.delivery_sender.send_batches(context, state);
+        }
         self.full_notices.advance(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
     }
@@ -275,6 +280,7 @@ impl RegionServer {
                 | RegionPeerRequest::DropDepartures(_)
                 | RegionPeerRequest::RefuseCarries(..)
                 | RegionPeerRequest::RetainFeed
+                | RegionPeerRequest::LimitRetention(_)
                 | RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::ExecuteStep(_)
                 | RegionPeerRequest::ConfirmRecovery(_),
@@ -386,8 +392,9 @@ impl RegionServer {
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let timeouts = [
-            self.exchange.get_next_timeout(),
-            self.delivery_sender.get_next_timeout(now),
+            (self.parcel_gate.get_deadline()).or_else(|| self.exchange.get_next_timeout()),
+            (self.parcel_gate.get_deadline())
+                .or_else(|| self.delivery_sender.get_next_timeout(now)),
             self.full_notices.get_next_timeout(),
             self.handover.get_deadline(),
             self.change_tracker

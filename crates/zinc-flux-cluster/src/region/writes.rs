@@ -246,6 +246,7 @@ fn execute_write(
         }
         Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
         Peer(RegionPeerRequest::RetainFeed) => leader.retain_feed(),
+        Peer(RegionPeerRequest::LimitRetention(max_bytes)) => leader.limit_retention(max_bytes),
         Public(RegionRequest::UpdateHistory(actions)) => {
             (actions.into_iter()).for_each(|action| leader.append_history_action(action))
         }

@@ -495,6 +495,14 @@ impl AccountLocator {
                 self.search_count -= 1;
                 return context.respond(reply_to, Ok(response));
             }
+            // The region has no replica that can read the account.
+            (
+                Err(error @ RequestError::Control(_)),
+                Caller::Locate(reply_to) | Caller::ReadAccount(reply_to, _),
+            ) => {
+                self.search_count -= 1;
+                return context.respond(reply_to, Err(error));
+            }
             (Err(RequestError::RegionRemoved { .. }), _) => {
                 task.search.handle_removed_region(region)
             }

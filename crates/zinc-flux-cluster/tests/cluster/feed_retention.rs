@@ -1,5 +1,7 @@
 //! Readers of a feed or a change stream that fall behind the commands in memory.
 
+mod budget;
+
 use std::time::Duration;
 
 use zinc_flux_cluster::{ChangeCursor, ChangeSet, RegionRequest, RegionResponse};

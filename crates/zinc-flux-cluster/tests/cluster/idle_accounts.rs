@@ -9,8 +9,9 @@ use zinc_flux_cluster::{
 };
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{
-    Account, AccountId, AccountLookup, CommandOutcome, Location, Operation, OperationOutput,
-    Refusal, RegionContents, RegionId, RegionState, StateEntry,
+    Account, AccountId, AccountLookup, AssetSelection, CommandOutcome, Location, OfferId,
+    OfferTerms, Operation, OperationOutput, Refusal, RegionContents, RegionId, RegionState,
+    StateEntry,
 };
 use zinc_flux_storage::FileSystem;
 
@@ -293,4 +294,65 @@ fn new_leader_hands_over_if_the_state_of_a_parcel_is_damaged() {
 #[test]
 fn new_leader_hands_over_if_the_state_of_a_delivery_is_damaged() {
     check_carry_across_failover_to_damaged_node(DISTANT_REGION);
+}
+
+/// Fails over to a node that runs no jobs. Returns it, and the bytes that it had read from its blobs.
+fn fail_over_without_jobs(cluster: &mut TestCluster) -> (u32, u64) {
+    (cluster.nodes.iter_mut()).for_each(|node| node.runs_jobs = false);
+    let read_bytes = [1, 2].map(|node| count_read_bytes(cluster, node));
+    cluster.kill_node(0);
+    let leader = cluster.wait_for_leader(REGION_0);
+    (leader, read_bytes[leader as usize - 1])
+}
+
+fn count_read_bytes(cluster: &mut TestCluster, node: u32) -> u64 {
+    let store = cluster.get_core(node).get_replication().get_blob_store();
+    store.get_statistics().read_bytes
+}
+
+/// Checks that `leader` requests a state without reading it, and then lets the jobs run.
+fn check_load_by_job(cluster: &mut TestCluster, (leader, read_bytes): (u32, u64)) {
+    cluster.wait_until(5, |cluster| {
+        cluster.get_core(leader).get_metrics().loaded_account_count > 0
+    });
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(count_read_bytes(cluster, leader), read_bytes);
+    (cluster.nodes.iter_mut()).for_each(|node| node.runs_jobs = true);
+    cluster.run_for(Duration::from_secs(2));
+}
+
+#[test]
+fn job_loads_the_state_of_an_earlier_leaders_parcel() {
+    for to_region in [REGION_1, DISTANT_REGION] {
+        let mut cluster = start_cluster(|config| config.min_snapshot_job_bytes = 0);
+        let carry = build_carry(5, to_region);
+        assert_eq!(find_refusal(&mut cluster, REGION_0, carry), None);
+        let leader = fail_over_without_jobs(&mut cluster);
+        check_load_by_job(&mut cluster, leader);
+        assert_eq!(read_account(&mut cluster, to_region, 5), build_account(5));
+    }
+}
+
+#[test]
+fn job_loads_the_state_to_which_an_expired_offer_returns() {
+    let mut cluster = start_cluster(|config| config.min_snapshot_job_bytes = 0);
+    let give = AssetSelection {
+        entries: [("map".to_owned(), None)].into(),
+        ..AssetSelection::default()
+    };
+    let offer = Operation::Offer {
+        account: AccountId(5),
+        offer: OfferId(1),
+        to_account: AccountId(6),
+        terms: Box::new(OfferTerms {
+            give,
+            take: AssetSelection::default(),
+            timeout_s: 3,
+        }),
+    };
+    assert_eq!(find_refusal(&mut cluster, REGION_0, offer), None);
+    let leader = fail_over_without_jobs(&mut cluster);
+    check_load_by_job(&mut cluster, leader);
+    let account = read_account(&mut cluster, REGION_0, 5);
+    assert_eq!(account.state["map"].value, build_entry(5, "map").value);
 }

@@ -15,7 +15,7 @@ const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// The clocks of a leader, as of its latest [`RegionLeader::set_time`].
 #[derive(Clone, Copy)]
 pub(super) struct LeaderClock {
-    monotonic_time: Duration,
+    pub monotonic_time: Duration,
     pub unix_time_ms: u64,
     /// The earliest time that may be correct. Offers expire by it.
     pub earliest_time_ms: u64,
@@ -23,6 +23,8 @@ pub(super) struct LeaderClock {
     logged_time: Duration,
     /// Whether a tick has executed a command since the latest logged reading.
     pub has_tick_command: bool,
+    /// Until when expired offers wait for the states of their makers.
+    pub refund_deadline: Option<Duration>,
 }
 
 impl RegionLeader {
@@ -44,12 +46,20 @@ impl RegionLeader {
             earliest_time_ms,
             logged_time: monotonic_time,
             has_tick_command: false,
+            refund_deadline: None,
         });
         (clock.monotonic_time, clock.unix_time_ms) = (monotonic_time, unix_time_ms);
         clock.earliest_time_ms = earliest_time_ms;
         if clock.has_tick_command || self.logged.keys.is_above_target() {
             self.log_key_clock();
         }
+    }
+
+    /// Makes the replicas retain at most about `max_bytes` of each [part](crate::RegionState::measure_retained_commands)
+    /// of their commands. The limit then rises with time. Call it only between ticks.
+    pub fn limit_retention(&mut self, max_bytes: u32) {
+        self.append_event(&Event::LimitRetention(max_bytes));
+        self.log_key_clock();
     }
 
     /// Appends a reading if one is due.

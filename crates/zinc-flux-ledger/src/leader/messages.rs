@@ -288,6 +288,7 @@ impl RegionLeader {
             let remaining_ms = expiry_unix_ms.saturating_sub(earliest_time_ms);
             if remaining_ms > 0
                 || self.get_open_record_bytes() >= FULL_RECORD_BYTES
+                || self.await_refund_state(key)
                 || !self.append_effects(|execution| {
                     execution.withdraw_offer(key, NoticeKind::OfferExpired)
                 })

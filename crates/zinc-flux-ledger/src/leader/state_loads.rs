@@ -2,8 +2,10 @@
 //!
 //! Invariant: these lists only save time. An execution reads any state that they have missed.
 
+use std::time::Duration;
+
 use super::RegionLeader;
-use crate::state::Payload;
+use crate::state::{OfferKey, Payload};
 use crate::{
     AccountId, AccountState, AccountTable, Command, CommandError, DeliveryBatch, Operation,
     RegionState,
@@ -11,6 +13,10 @@ use crate::{
 
 /// The ticks of a region may request this many states before the node takes the requests.
 const MAX_REQUESTED_STATE_COUNT: usize = 4096;
+/// The expired offers whose makers' states are requested together.
+const MAX_REFUND_STATE_COUNT: usize = 256;
+/// After this time, a refund reads the state itself.
+const REFUND_LOAD_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Operation {
     /// Returns the accounts whose entries the operation may use, if the region holds them.
@@ -101,6 +107,37 @@ impl RegionLeader {
             .map_err(|error| CommandError::Unavailable {
                 cause: format!("the state of an account is unreadable: {error}"),
             })
+    }
+
+    /// Returns the state on disk to which the expiry of the offer `key` returns entries.
+    fn find_refund_state(&self, key: OfferKey) -> Option<&AccountState> {
+        let (table, offer) = (
+            self.logged.get_accounts(),
+            self.logged.accounts.find_offer(key).ok()?,
+        );
+        (!offer.give.entries.is_empty()).then(|| find_unloaded_state(table, key.from_account))?
+    }
+
+    /// Returns whether the expired offer `key` waits for a state. That is requested with those of the next offers.
+    pub(super) fn await_refund_state(&mut self, key: OfferKey) -> bool {
+        let Some(mut clock) = self.clock else {
+            return false;
+        };
+        if self.find_refund_state(key).is_none() {
+            clock.refund_deadline = None;
+        } else if clock.refund_deadline.is_none() {
+            clock.refund_deadline = Some(clock.monotonic_time + REFUND_LOAD_TIMEOUT);
+            let expiries = (self.logged.accounts.get_offer_expiries().iter())
+                .take(MAX_REFUND_STATE_COUNT)
+                .take_while(|(expiry_unix_ms, _)| *expiry_unix_ms <= clock.earliest_time_ms);
+            let states = Vec::from_iter(
+                expiries.filter_map(|&(_, key)| self.find_refund_state(key).cloned()),
+            );
+            self.requested_states.extend(states);
+        }
+        (clock.refund_deadline).take_if(|deadline| clock.monotonic_time >= *deadline);
+        self.clock = Some(clock);
+        clock.refund_deadline.is_some()
     }
 
     pub(crate) fn request_account_state(&mut self, account: AccountId) -> bool {

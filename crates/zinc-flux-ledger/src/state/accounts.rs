@@ -180,6 +180,8 @@ pub(crate) struct AccountStore {
     balance_count: usize,
     /// The closures since the store was loaded, reverted ones included.
     closure_count: u64,
+    /// The accounts that have left with their state on disk since the store was loaded.
+    pub(super) unloaded_removal_count: u64,
 }
 
 impl AccountStore {
@@ -202,6 +204,7 @@ impl AccountStore {
             entry_bytes: 0,
             balance_count: 0,
             closure_count: 0,
+            unloaded_removal_count: 0,
         }
     }
 
@@ -416,6 +419,7 @@ impl AccountStore {
             for expiry in list_expiries(account_id, previous) {
                 self.offer_expiries.remove(&expiry);
             }
+            self.unloaded_removal_count += u64::from(!previous.state.is_loaded());
             self.state_bytes -= measure_account(previous);
             self.entry_bytes -= previous.state.measure_bytes();
             self.balance_count -= previous.balances.len();
@@ -569,7 +573,7 @@ impl AccountStore {
         Ok(output)
     }
 
-    pub(super) fn find_offer(&self, key: OfferKey) -> Result<&Offer, Refusal> {
+    pub fn find_offer(&self, key: OfferKey) -> Result<&Offer, Refusal> {
         let OfferKey {
             account,
             from_account,

@@ -276,6 +276,7 @@ impl RegionState {
                 | Event::History(_)
                 | Event::HistoryTime(_)
                 | Event::RetainFeed
+                | Event::LimitRetention(_)
                 | Event::KeyClock(_)
                 | Event::TrackRecentKeys
                 | Event::RetainUnorderedKeys
@@ -299,12 +300,14 @@ impl RegionState {
             Event::History(action) => self.apply_history_action(action),
             Event::HistoryTime(unix_time_ms) => self.set_history_time(unix_time_ms),
             Event::RetainFeed => self.renew_feed_retention(),
+            Event::LimitRetention(max_bytes) => self.lower_retention_limit(max_bytes),
             Event::TrackRecentKeys => self.keys.track_recent_keys(false),
             Event::RetainUnorderedKeys => self.keys.track_recent_keys(true),
             Event::KeyClock(clock) => {
                 self.advance_feed_retention(clock.interval_ms);
                 self.keys.advance_clock(clock, format_version);
                 self.expire_frozen_keys();
+                self.trim_feed();
             }
             Event::Topology(position, event) => {
                 self.apply_committed_step(position, event, summary)?

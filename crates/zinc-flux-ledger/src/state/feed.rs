@@ -44,19 +44,34 @@ impl Feed {
         self.evict_entries();
     }
 
+    /// Shrinks the recent entries and the archive to `max_bytes` each. The last entry stays.
+    pub fn evict_entries_beyond(&mut self, max_bytes: usize) {
+        let last_entries = self
+            .recent
+            .iterate_after(self.get_last_sequence().saturating_sub(1));
+        let last_bytes = last_entries.map(|entry| entry.measure_bytes()).sum();
+        self.evict_entries_to(
+            max_bytes.max(last_bytes).min(MAX_FEED_BYTES),
+            max_bytes.min(MAX_FEED_ARCHIVE_BYTES),
+        );
+    }
+
     fn evict_entries(&mut self) {
-        if self.overflow.is_none() && self.recent.drop_plain_entries(MAX_FEED_BYTES) {
-            return;
+        self.evict_entries_to(MAX_FEED_BYTES, MAX_FEED_ARCHIVE_BYTES);
+    }
+
+    fn evict_entries_to(&mut self, max_recent_bytes: usize, max_archive_bytes: usize) {
+        if self.overflow.is_some() || !self.recent.drop_plain_entries(max_recent_bytes) {
+            self.recent.evict_entries(max_recent_bytes, |evicted| {
+                if evicted.has_source_or_sink {
+                    self.archive.push_entry(evicted);
+                }
+                if let Some(overflow) = &mut self.overflow {
+                    overflow.push_entry(evicted);
+                }
+            });
         }
-        self.recent.evict_entries(MAX_FEED_BYTES, |evicted| {
-            if evicted.has_source_or_sink {
-                self.archive.push_entry(evicted);
-            }
-            if let Some(overflow) = &mut self.overflow {
-                overflow.push_entry(evicted);
-            }
-        });
-        self.archive.evict_entries(MAX_FEED_ARCHIVE_BYTES, |_| ());
+        self.archive.evict_entries(max_archive_bytes, |_| ());
     }
 
     pub fn push_notice(
@@ -177,6 +192,11 @@ impl Feed {
 
     pub fn get_last_sequence(&self) -> u64 {
         self.recent.get_last_sequence().unwrap_or(0)
+    }
+
+    /// Returns the sizes of the recent entries and of the archive.
+    pub fn measure_parts(&self) -> [usize; 2] {
+        [self.recent.measure_bytes(), self.archive.measure_bytes()]
     }
 
     /// Returns the size that counts against the limits, which exceeds that of the encoding.

@@ -34,7 +34,7 @@ pub(super) struct EncodedEntry<'a> {
 }
 
 impl<'a> EncodedEntry<'a> {
-    fn measure_bytes(&self) -> usize {
+    pub fn measure_bytes(&self) -> usize {
         ENTRY_OVERHEAD_BYTES + self.bytes.len()
     }
 

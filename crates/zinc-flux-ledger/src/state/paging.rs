@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use super::Payload;
 use super::account_table::{EvictedAccounts, PackedAccounts};
-use crate::{AccountTable, RegionLeader, RegionState};
+use crate::{AccountState, AccountTable, RegionLeader, RegionState};
 
 /// Packs and evicts the accounts of a [`RegionState`] or of its [`RegionLeader`].
 pub struct AccountPager<'a>(&'a mut AccountTable);
@@ -44,6 +45,25 @@ impl AccountPager<'_> {
 }
 
 impl RegionState {
+    /// Returns a count that rises whenever [`list_unloaded_parcel_states`](Self::list_unloaded_parcel_states) may grow.
+    #[inline]
+    pub fn count_unloaded_removals(&self) -> u64 {
+        self.accounts.unloaded_removal_count
+    }
+
+    /// Returns the states on disk of the accounts that have left and are not acknowledged.
+    pub fn list_unloaded_parcel_states(&self) -> Vec<AccountState> {
+        let parcels = self.links.iter().flat_map(|link| &link.parcels);
+        let deliveries =
+            (self.deliveries.list_pending()).filter_map(|delivery| match &delivery.payload {
+                Payload::Account(_, account) => Some(account),
+                Payload::Message(_) => None,
+            });
+        let accounts = parcels.map(|parcel| &parcel.account).chain(deliveries);
+        let states = accounts.map(|account| &account.state);
+        states.filter(|state| !state.is_loaded()).cloned().collect()
+    }
+
     /// Returns the pager of the committed accounts.
     pub fn get_account_pager(&mut self) -> AccountPager<'_> {
         AccountPager(self.accounts.get_table_mut())

@@ -48,6 +48,7 @@ enum Section {
     /// The segments of these two are the snapshot's first blobs.
     AccountHistory(StoredHistory),
     FeedOverflow(StoredOverflow),
+    RetentionLimit(u32),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -318,6 +319,9 @@ impl RegionState {
         if let Some(accounts) = self.history.tail_accounts.clone() {
             write_value(&Section::TailAccounts(accounts), &mut sections);
         }
+        if let Some(max_bytes) = self.keys.limit_bytes {
+            write_value(&Section::RetentionLimit(max_bytes), &mut sections);
+        }
         if let Some(lease) = self.lease {
             write_value(&Section::Lease(lease), &mut sections);
         }
@@ -413,6 +417,7 @@ impl RegionState {
                 Section::CheckpointModeRevision(revision) => {
                     state.checkpoint_mode_revision = revision
                 }
+                Section::RetentionLimit(max_bytes) => state.keys.limit_bytes = Some(max_bytes),
                 Section::Lease(lease) => state.lease = Some(lease),
                 Section::AccountHistory(history) => {
                     state.account_history = AccountHistory::from_stored(history, &mut blobs)?

@@ -73,6 +73,7 @@ impl RecordCheck<'_> {
             | Event::History(_)
             | Event::HistoryTime(_)
             | Event::RetainFeed
+            | Event::LimitRetention(_)
             | Event::RetainUnorderedKeys
             | Event::RequestKey { .. }
             | Event::DropDepartures(_) => {}

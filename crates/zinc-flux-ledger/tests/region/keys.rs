@@ -598,3 +598,25 @@ fn consecutive_keys_take_five_bytes_each_and_the_last_ones_outlast_their_bucket(
         timed.assert_retained(&build_move(0, index as u128, 1));
     }
 }
+
+#[test]
+fn retention_limit_evicts_old_keys_and_commands_on_every_replica_and_then_ends() {
+    const LIMIT_BYTES: u32 = 300_000;
+    let (mut timed, operation) = (TimedRegion::new(), mine_ore(0, 0));
+    let old_command = timed.run_load(40 * SECOND_MS, 1000, 0, &operation);
+    let young_command = timed.run_load(10 * SECOND_MS, 1000, 0, &operation);
+    timed.region.get_leader().limit_retention(LIMIT_BYTES);
+    timed.region.commit_all();
+    let snapshot = timed.region.state.encode_snapshot();
+    timed.region.restore_snapshot(&snapshot);
+    timed.run_load(SECOND_MS + 100, 1000, 0, &operation);
+    for size_bytes in timed.region.state.measure_retained_commands() {
+        assert!(size_bytes < LIMIT_BYTES as usize * 11 / 10, "{size_bytes}");
+    }
+    let result = timed.execute_command(&old_command);
+    assert!(matches!(result, Err(CommandError::KeyExpired { .. })));
+    assert!(timed.execute_command(&young_command).unwrap().is_duplicate);
+
+    timed.run_load(700 * SECOND_MS, 1_000_000, 0, &operation);
+    assert_eq!(timed.region.state.get_retention_limit(), None);
+}

@@ -68,6 +68,7 @@ fn enable_eviction(scenario: &mut Scenario, rng: &mut Rng) {
     scenario.options.min_packed_account_bytes = choose_value(rng, &[1, 512, 4096]);
     for tuning in &mut scenario.options.tunings {
         tuning.account_cache_bytes = choose_value(rng, &[0, 0, 8 << 10]);
+        tuning.retained_command_bytes = 16 * tuning.account_cache_bytes;
     }
     if let Some(players) = &mut scenario.workload.players {
         players.offline_account_count = choose_value(rng, &[0, 40]);

@@ -43,6 +43,12 @@ impl RegionHost {
         if let Some(job) = poll_segment_job(context) {
             return Some(AccountJob::Segments(job));
         }
+        let replicas = &self.replicas;
+        (self.shared.retention_budget).advance(
+            context,
+            || replicas.list_unordered_regions(),
+            |region| Some(&replicas.get(region)?.state),
+        );
         if let Some(region) = self.state_repair.poll_region(context)
             && let Some(replica) = self.replicas.get_mut(region)
             && let Some(scan) = (self.state_repair).begin_round(context, &mut replica.state)

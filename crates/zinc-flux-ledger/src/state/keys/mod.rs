@@ -21,10 +21,11 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountStore;
 use super::legacy::Format1Keys;
+use super::retention_limit::raise_limit;
 use crate::codec::{DecodeError, Reader, check_field};
 use crate::limits::{
     KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,
-    MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
+    MAX_RECENT_READ_BYTES, MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
 };
 use crate::{CommandError, CommandKey, CommandOutcome, CommandReply, Operation, RegionState};
 
@@ -34,6 +35,8 @@ const MIN_AGE_MS: u64 = MIN_KEY_RETENTION_MS + 2000;
 const MAX_PLAUSIBLE_LEAD_MS: u64 = 120_000;
 /// Most commands are executed within this time from the start of their bucket's dates.
 const MAX_CURRENT_KEY_AGE_MS: u64 = 750;
+/// The memory of a bucket besides its rows. Part of the format, because it decides what a limit evicts.
+const BUCKET_OVERHEAD_BYTES: usize = 256;
 /// `trusted_time_ms` recovers this fraction, inverted, of the elapsed time when it lags.
 const CATCH_UP_DIVISOR: u64 = 16;
 
@@ -123,9 +126,12 @@ pub(crate) struct KeyTable {
     /// The buckets that kept their index at the latest reading, because further keys were likely.
     #[serde(skip)]
     current_buckets: Vec<BucketId>,
+    /// The region's [retention limit](super::retention_limit). Stored separately.
+    #[serde(skip)]
+    pub(super) limit_bytes: Option<u32>,
 }
 
-/// Returns whether a table retains keys only for `MIN_AGE_MS`.
+/// Returns whether a table retains keys only for `MIN_AGE_MS`, also without a limit.
 fn is_above_target(usage: Usage) -> bool {
     usage.key_count > MAX_KEY_COUNT || usage.byte_count > MAX_OUTCOME_BYTES
 }
@@ -177,6 +183,25 @@ impl KeyTable {
     /// Returns whether the table should shrink, even if no further command arrives.
     pub fn is_above_target(&self) -> bool {
         is_above_target(self.usage)
+    }
+
+    /// Returns `max_bytes`, or the retention limit if that is less.
+    fn apply_limit(&self, max_bytes: usize) -> usize {
+        (self.limit_bytes).map_or(max_bytes, |limit| max_bytes.min(limit as usize))
+    }
+
+    /// Returns the approximate memory of `bucket_count` buckets with `usage`.
+    fn estimate_memory(usage: Usage, bucket_count: usize) -> usize {
+        usage.byte_count + bucket_count * BUCKET_OVERHEAD_BYTES
+    }
+
+    /// Returns the approximate memory of the rows, and of the large values that the last keys have read.
+    pub fn measure_parts(&self) -> [usize; 2] {
+        let value_bytes = (self.mode.get_recent_keys()).map_or(0, RecentKeys::measure_value_bytes);
+        [
+            Self::estimate_memory(self.usage, self.buckets.len()),
+            value_bytes,
+        ]
     }
 
     fn find_result(
@@ -357,9 +382,12 @@ impl KeyTable {
         if retains_last_keys {
             self.drop_large_outcomes();
         }
+        let max_value_bytes = self.apply_limit(MAX_RECENT_READ_BYTES);
         if let Some(keys) = self.mode.get_recent_keys_mut() {
-            keys.evict_values(retains_all_keys);
+            keys.evict_values(retains_all_keys, max_value_bytes);
         }
+        self.limit_bytes =
+            (self.limit_bytes).and_then(|limit| raise_limit(limit, clock.interval_ms));
         let past_time_ms = self.get_trusted_time_ms().saturating_sub(MIN_AGE_MS);
         (self.expired_keys).merge_ranges(past_time_ms, clock.unix_time_ms);
     }
@@ -393,8 +421,9 @@ impl KeyTable {
     fn drop_large_outcomes(&mut self) {
         // The values of a key that only the estimated order has displaced are the first to be evicted.
         let displaced_sequence = self.mode.get_unordered_keys().map(|_| 0);
+        let max_bytes = self.apply_limit(MAX_OUTCOME_BYTES);
         for (&bucket_id, bucket) in &mut self.buckets {
-            if self.usage.byte_count <= MAX_OUTCOME_BYTES {
+            if self.usage.byte_count <= max_bytes {
                 break;
             }
             if bucket.usage.read_byte_count > 0
@@ -439,13 +468,15 @@ impl KeyTable {
             {
                 break;
             }
-            let min_age_ms = if is_above_target(usage) {
-                MIN_AGE_MS
-            } else if bucket_id < retained_start && !has_last_keys {
-                KEY_RETENTION_MS
-            } else {
-                break;
-            };
+            let memory_bytes = Self::estimate_memory(usage, self.buckets.len() - bucket_ids.len());
+            let min_age_ms =
+                if is_above_target(usage) || memory_bytes > self.apply_limit(usize::MAX) {
+                    MIN_AGE_MS
+                } else if bucket_id < retained_start && !has_last_keys {
+                    KEY_RETENTION_MS
+                } else {
+                    break;
+                };
             if has_age(bucket, min_age_ms) {
                 usage -= bucket.usage;
                 bucket_ids.push(bucket_id);

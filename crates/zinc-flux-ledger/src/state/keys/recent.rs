@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::BucketId;
 use crate::codec::write_value;
-use crate::limits::{MAX_RECENT_READ_BYTES, MIN_KEY_COUNT, STATE_ENTRY_OVERHEAD_BYTES};
+use crate::limits::{MIN_KEY_COUNT, STATE_ENTRY_OVERHEAD_BYTES};
 
 /// A value's hash, and a serial number that distinguishes values with one hash.
 type ValueId = (u32, u64);
@@ -104,18 +104,18 @@ impl RecentKeys {
     }
 
     /// Drops the values that only displaced keys have read, unless `retains_displaced_keys`, and then the
-    /// oldest ones beyond `MAX_RECENT_READ_BYTES`.
-    pub fn evict_values(&mut self, retains_displaced_keys: bool) {
+    /// oldest ones beyond `max_bytes`.
+    pub fn evict_values(&mut self, retains_displaced_keys: bool, max_bytes: usize) {
         (self.values)
             .retain(|_, value| retains_displaced_keys || value.sequence >= self.first_sequence);
         let mut byte_count = self.measure_value_bytes();
-        if byte_count <= MAX_RECENT_READ_BYTES {
+        if byte_count <= max_bytes {
             return;
         }
         let mut ids = Vec::from_iter(self.values.iter().map(|(&id, value)| (value.sequence, id)));
         ids.sort_unstable();
         for (_, id) in ids {
-            if byte_count > MAX_RECENT_READ_BYTES
+            if byte_count > max_bytes
                 && let Some(value) = self.values.remove(&id)
             {
                 byte_count -= value.measure_bytes();
@@ -123,7 +123,7 @@ impl RecentKeys {
         }
     }
 
-    fn measure_value_bytes(&self) -> usize {
+    pub fn measure_value_bytes(&self) -> usize {
         self.values.values().map(ReadValue::measure_bytes).sum()
     }
 

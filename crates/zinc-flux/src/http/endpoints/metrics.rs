@@ -130,6 +130,7 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("relayed_messages", "Messages forwarded between other nodes", core.relayed_message_count),
         ("loaded_accounts", "Account states read from the disk for a request or a tick", core.loaded_account_count),
         ("evicted_accounts", "Idle accounts removed from the decoded tables", core.evicted_account_count),
+        ("retention_limits", "Requests that a region retain fewer commands, because this node exceeds retained_command_bytes", core.retention_limit_count),
         ("granted_leases", "Leases granted to remote hosts", core.granted_lease_count),
         ("resumed_leases", "Leases that a host kept through a failover or a new connection", core.resumed_lease_count),
         ("revoked_leases", "Leases that ended without the host's last record", core.revoked_lease_count),
@@ -145,6 +146,7 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
     register_gauges(registry, &[
         ("replicas", "Regions with a replica on this node", core.replica_count.into()),
         ("decoded_account_bytes", "Memory of the decoded accounts of large regions", core.decoded_account_bytes),
+        ("retained_command_bytes", "Memory of the idempotency keys, results and feeds", core.retained_command_bytes),
         ("packed_account_bytes", "Memory of the packed accounts", core.packed_account_bytes),
         ("led_regions", "Regions that this node leads", core.leader_count.into()),
     ]);
