@@ -348,6 +348,8 @@ impl NodeConfig {
         core.min_state_job_value_count = 1 << 19;
         // Idle periods take a backlog from 96 KiB, so a node that has enough of them starts no job.
         core.min_apply_job_bytes = 128 << 10;
+        // About 300 moves, which take longer to apply than the job's two wake-ups.
+        core.min_commit_job_cost = 64 << 10;
         core
     }
 }

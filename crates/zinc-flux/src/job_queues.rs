@@ -10,8 +10,9 @@ use zinc_flux_cluster::{BackgroundJob, JobClass, Now};
 use crate::any_core::Core;
 
 /// The name and the number of the threads of each class. Those that wait for the disk have several.
-const THREAD_POOLS: [(JobClass, &str, usize); 4] = [
+const THREAD_POOLS: [(JobClass, &str, usize); 5] = [
     (JobClass::Apply, "flux-apply", 1),
+    (JobClass::Commit, "flux-commit", 1),
     (JobClass::State, "flux-background", 1),
     (JobClass::Bulk, "flux-bulk", 3),
     (JobClass::Load, "flux-load", 4),

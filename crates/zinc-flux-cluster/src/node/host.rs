@@ -94,8 +94,7 @@ impl NodeCore {
     /// Returns the indexes of the `commands` that may have to wait for the registry or an offer. In a
     /// request of their own they delay no other command.
     pub fn list_slow_commands(&self, region: RegionId, commands: &CommandBatch) -> Vec<usize> {
-        (self.regions.get_state(region))
-            .map_or_else(Vec::new, |state| state.list_slow_commands(commands))
+        self.regions.list_slow_commands(region, commands)
     }
 
     /// Returns the regions that have a replica on this node, in ascending order.

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState};
+use zinc_flux_ledger::{AppliedRecord, RegionId, RegionPhase, RegionState};
 
+use super::background_job::JobClass;
 use super::backlog::apply_records_until;
 use crate::error::FatalError;
 
@@ -26,6 +27,10 @@ pub(super) struct ReplicaState {
 /// A state that is shared between its replica and a job.
 pub(super) struct Loan {
     region: RegionId,
+    class: JobClass,
+    /// What a leader's writes need of the state, as of the loan's start.
+    phase: RegionPhase,
+    pointer_version: u64,
     is_recalled: AtomicBool,
     contents: Mutex<LoanContents>,
 }
@@ -58,6 +63,9 @@ impl Loan {
             let result = apply_records_until(state, &records, is_recalled, |_, applied| {
                 summaries.push(applied)
             });
+            if self.class == JobClass::Commit && result.is_ok() {
+                state.load_parcel_states();
+            }
             contents.result = result.map(|()| summaries);
         }
     }
@@ -86,13 +94,38 @@ impl ReplicaState {
         self.loan.is_some()
     }
 
+    /// Returns whether a [`JobClass::Commit`] job has the loan. Only rare work recalls the state from it.
+    pub fn is_lent_for_commits(&self) -> bool {
+        (self.loan.as_ref()).is_some_and(|loan| loan.class == JobClass::Commit)
+    }
+
+    /// Returns the loan while it has the state.
+    fn get_holding_loan(&self) -> Option<&Loan> {
+        self.loan.as_deref().filter(|_| self.state.get().is_none())
+    }
+
+    /// Returns the region's phase without a recall.
+    pub fn get_phase(&self) -> RegionPhase {
+        (self.get_holding_loan()).map_or_else(|| (**self).get_phase(), |loan| loan.phase)
+    }
+
+    /// Returns the pointer version without a recall. No carry with a greater one has left the node,
+    /// because frames and deliveries are built from the state.
+    pub fn get_pointer_version(&self) -> u64 {
+        (self.get_holding_loan()).map_or_else(
+            || (**self).get_pointer_version(),
+            |loan| loan.pointer_version,
+        )
+    }
+
     pub fn is_current_loan(&self, loan: &Arc<Loan>) -> bool {
         (self.loan.as_ref()).is_some_and(|current_loan| Arc::ptr_eq(current_loan, loan))
     }
 
     /// Moves the state into a loan that applies `records`. The previous loan must have ended.
-    pub fn begin_loan(&mut self, records: Vec<(u64, Bytes)>) -> Arc<Loan> {
+    pub fn begin_loan(&mut self, records: Vec<(u64, Bytes)>, class: JobClass) -> Arc<Loan> {
         assert!(self.loan.is_none(), "region {} has a loan", self.region);
+        let (phase, pointer_version) = (self.get_phase(), self.get_pointer_version());
         let contents = LoanContents {
             state: self.state.take(),
             records,
@@ -100,6 +133,9 @@ impl ReplicaState {
         };
         let loan = Loan {
             region: self.region,
+            class,
+            phase,
+            pointer_version,
             is_recalled: AtomicBool::new(false),
             contents: Mutex::new(contents),
         };
@@ -148,6 +184,7 @@ impl DerefMut for ReplicaState {
 
 /// The loans that one burst of commits has made due.
 pub(super) struct ApplyJob {
+    pub class: JobClass,
     pub loans: Vec<Arc<Loan>>,
 }
 

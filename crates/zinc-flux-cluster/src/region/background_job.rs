@@ -77,6 +77,8 @@ pub enum JobClass {
     /// Applies backlogs. Such jobs are short and frequent, and the node does their work under its lock
     /// if they are late.
     Apply,
+    /// Applies the records of leaders that are busy with commands. Replies and frames wait for it.
+    Commit,
     /// Computes what a large region waits for.
     State,
     /// Encodes a snapshot, or reads or writes many blobs. Neither a tick nor a command waits for it.
@@ -96,7 +98,7 @@ impl BackgroundJob {
     pub fn get_class(&self) -> JobClass {
         match &self.0 {
             JobOwner::Region(RegionJob(JobKind::Account(job))) => job.get_class(),
-            JobOwner::Region(RegionJob(JobKind::Apply(_))) => JobClass::Apply,
+            JobOwner::Region(RegionJob(JobKind::Apply(job))) => job.class,
             JobOwner::Region(RegionJob(JobKind::Snapshot(job))) if job.is_for_host() => {
                 JobClass::State
             }

@@ -23,7 +23,7 @@ const DUE_BACKLOG_BYTES: usize = 96 << 10;
 /// One step applies no further record after this many bytes, about half a millisecond of commands.
 pub(super) const STEP_BYTES: usize = 64 << 10;
 /// A record of this size holds a field checkpoint or large values, which cost little per byte.
-const LARGE_RECORD_BYTES: usize = 256 << 10;
+pub(super) const LARGE_RECORD_BYTES: usize = 256 << 10;
 /// A backlog with this many bytes in other records waits for no idle period, which a busy region never leaves.
 const URGENT_BACKLOG_BYTES: usize = 192 << 10;
 /// While a node's backlogs hold more than this, records are applied on arrival.

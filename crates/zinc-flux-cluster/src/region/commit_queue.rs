@@ -5,6 +5,7 @@
 //! first, the origins retry elsewhere.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use zinc_flux_ledger::{DeferrableRecord, LinkExchange, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
@@ -40,6 +41,8 @@ pub(super) struct CommitQueue {
     group: GroupId,
     term: u64,
     records: VecDeque<ProposedRecord>,
+    /// The number of leading records that have committed, and that the state must apply before their release.
+    unapplied_count: usize,
     byte_count: usize,
     /// The origins of the responses whose record was not proposed.
     failed_origins: Vec<ReplyTo>,
@@ -51,6 +54,7 @@ impl CommitQueue {
             group,
             term,
             records: VecDeque::new(),
+            unapplied_count: 0,
             byte_count: 0,
             failed_origins: Vec::new(),
         }
@@ -67,9 +71,16 @@ impl CommitQueue {
         }
     }
 
-    /// Returns the cost of applying the writes in the oldest record.
-    pub fn get_next_apply_cost(&self) -> usize {
-        self.records.front().map_or(0, |record| record.apply_cost)
+    /// Returns the size of the oldest uncommitted record, and the cost of applying its writes.
+    pub fn measure_next_record(&self) -> (usize, usize) {
+        let record = self.records.get(self.unapplied_count);
+        record.map_or((0, 0), |record| (record.byte_count, record.apply_cost))
+    }
+
+    /// Returns the log indexes of the first and the last record that wait for the state to apply them.
+    pub fn get_unapplied_indexes(&self) -> Option<RangeInclusive<u64>> {
+        let last_record = &self.records[self.unapplied_count.checked_sub(1)?];
+        Some(self.records[0].index..=last_record.index)
     }
 
     /// Proposes `outgoing`, which must have a record, and returns its log index. If that fails, the
@@ -117,20 +128,31 @@ impl CommitQueue {
         responses
     }
 
-    /// Returns whether the oldest record is deferrable, if it has log index `index`. Its frames can
-    /// then leave before the committed state has applied it.
+    /// Returns whether the oldest uncommitted record is deferrable, if it has log index `index`. Its
+    /// frames can then leave before the committed state has applied it.
     pub fn is_deferrable(&self, index: u64) -> Option<bool> {
-        let record = self
-            .records
-            .front()
-            .filter(|record| record.index == index)?;
-        Some(record.deferrable.is_some())
+        let record =
+            (self.records.get(self.unapplied_count)).filter(|record| record.index == index)?;
+        Some(record.deferrable.is_some() && self.unapplied_count == 0)
+    }
+
+    /// Notes that the oldest uncommitted record has committed, and waits for the state to apply it.
+    pub fn await_apply(&mut self) {
+        self.records[self.unapplied_count].deferrable = None;
+        self.unapplied_count += 1;
+    }
+
+    /// Removes the oldest record if it waits for the state, and that has reached `applied_index`.
+    pub fn pop_applied(&mut self, applied_index: u64) -> Option<CommittedTick> {
+        let index = *self.get_unapplied_indexes()?.start();
+        (index <= applied_index).then(|| self.pop_committed(index))?
     }
 
     /// Removes the oldest record if it is the one that has committed at log index `index`.
     pub fn pop_committed(&mut self, index: u64) -> Option<CommittedTick> {
         let record = self.records.pop_front_if(|record| record.index == index)?;
         self.byte_count -= record.byte_count;
+        self.unapplied_count = self.unapplied_count.saturating_sub(1);
         Some(CommittedTick(record))
     }
 

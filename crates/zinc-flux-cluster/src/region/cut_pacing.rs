@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{CutMarker, RegionState};
 
+use super::apply_jobs::ReplicaState;
 use super::takeover::count_values;
 use crate::message::MAX_FAST_TICK_PERIOD;
 
@@ -72,7 +73,7 @@ impl MarkerGate {
     pub(super) fn request_admission(
         &mut self,
         now: Duration,
-        state: &RegionState,
+        state: &ReplicaState,
         pacer: &mut SnapshotPacer,
     ) {
         if self.requested_epoch > self.admitted_epoch {

@@ -10,6 +10,7 @@ use zinc_flux_ledger::{FrameError, LinkExchange, RegionId, RegionState};
 use zinc_flux_replication::NodeId;
 
 use super::account_jobs::report_damaged_state;
+use super::apply_jobs::ReplicaState;
 use crate::context::{Channel, Context};
 use crate::error::PacketError;
 use crate::event::HostEventKind;
@@ -117,10 +118,11 @@ pub(super) fn receive_frame(
     address: &FrameAddress,
     frame: &[u8],
     exchange: &mut LinkExchange,
-    state: &RegionState,
+    state: &ReplicaState,
 ) -> Result<(), PacketError> {
     let from_region = address.from;
-    let receipt = match exchange.handle_frame(context.now.monotonic, state, from_region, frame) {
+    let receipt = match exchange.receive_frame(context.now.monotonic, || state, from_region, frame)
+    {
         // The border is being added, or has been removed.
         Err(FrameError::NotNeighbor { .. }) => return Ok(()),
         result => result?,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{LinkId, RegionId, RegionState};
+use zinc_flux_ledger::{CommandBatch, LinkId, RegionId, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, GroupSet, NodeId};
 
@@ -433,6 +433,22 @@ impl RegionHost {
 
     pub fn get_state(&self, region: RegionId) -> Option<&RegionState> {
         Some(&self.replicas.get(region)?.state)
+    }
+
+    /// See [`RegionState::list_slow_commands`]. A leader's speculative state is the better hint, and
+    /// needs no recall from a job.
+    pub fn list_slow_commands(&self, region: RegionId, commands: &CommandBatch) -> Vec<usize> {
+        let Some(replica) = self.replicas.get(region) else {
+            return Vec::new();
+        };
+        match replica
+            .leadership
+            .as_deref()
+            .and_then(Leadership::get_leader)
+        {
+            Some(leader) => leader.list_slow_commands(commands),
+            None => replica.state.list_slow_commands(commands),
+        }
     }
 
     /// Returns the state of `region` with its backlog, or `None` if a record of that is invalid.

@@ -165,7 +165,9 @@ impl Leadership {
             let may_write = !server.handover.is_active();
             writer.advance(&mut LocalContext::new(context, server, state), may_write);
         }
-        server.advance(context, state);
+        if !state.is_lent_for_commits() {
+            server.advance(context, state);
+        }
     }
 
     pub fn handle_request(
@@ -182,6 +184,12 @@ impl Leadership {
             }
             AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(_, settled_epoch)) => {
                 self.send_notice(context, WriterNotice::SettledEpoch(settled_epoch));
+            }
+            // The server would return them, after recalling the state from its job.
+            AnyRegionRequest::Peer(
+                RegionPeerRequest::ExecuteCommands(_) | RegionPeerRequest::Deliver(_),
+            ) => {
+                return self.push_write(context, state, reply_to, request);
             }
             _ => {}
         }

@@ -86,7 +86,7 @@ impl WriterContext for LocalContext<'_> {
     }
 
     fn get_committed_state(&self) -> Option<&RegionState> {
-        Some(self.state)
+        (!self.state.is_lent_for_commits()).then(|| &**self.state)
     }
 
     fn get_committed_pointer_version(&self) -> u64 {

@@ -3,6 +3,7 @@
 //! Invariant: speculative state exists only inside a [`Leadership`], which is created from the
 //! committed state and dropped with its term.
 
+mod commit_jobs;
 mod jobs;
 
 use std::borrow::Cow;
@@ -76,6 +77,8 @@ pub(super) struct SharedResources {
     pub backlogs: BacklogQueue,
     /// The regions whose backlog the next apply job takes.
     pub apply_job_regions: Vec<RegionId>,
+    /// The same for the next commit job.
+    pub commit_job_regions: Vec<RegionId>,
     pub frame_router: FrameRouter,
     pub cut_retention: CutRetention,
     pub snapshot_jobs: SnapshotJobs,
@@ -88,7 +91,7 @@ pub(super) struct SharedResources {
 pub(super) struct Replica {
     pub state: ReplicaState,
     backlog: Backlog,
-    /// Whether the region is in [`SharedResources::apply_job_regions`].
+    /// Whether the region is in [`SharedResources::apply_job_regions`] or in `commit_job_regions`.
     awaits_apply_job: bool,
     /// The commits that a leader handles in a later slice, as if it had learned of them later. Every
     /// other event, and every request without commands, is handled after them.
@@ -96,10 +99,10 @@ pub(super) struct Replica {
     job: Option<Box<RunningJob>>,
     /// Whether a job must apply the whole backlog before the replica takes another [`OrderedInput`].
     pub is_blocked: bool,
-    /// The log index of the leader's record that is released once the replica is no longer blocked.
-    unreleased_index: Option<u64>,
     /// The inputs that have arrived since it became blocked. They follow `postponed_commits`.
     pub waiting_inputs: VecDeque<OrderedInput>,
+    /// The requests and the confirmations that wait for commit jobs, each with the log index that it needs.
+    pub waiting_reads: VecDeque<(u64, OrderedInput)>,
     /// Whether the state is about to be replaced or removed, so that no job may start.
     is_discarded: bool,
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
@@ -130,8 +133,8 @@ impl Replica {
             postponed_commits: VecDeque::new(),
             job: None,
             is_blocked: false,
-            unreleased_index: None,
             waiting_inputs: VecDeque::new(),
+            waiting_reads: VecDeque::new(),
             is_discarded: false,
             elected_term: None,
             leadership: None,
@@ -155,7 +158,10 @@ impl Replica {
         is_busy: bool,
     ) -> Result<(), FatalError> {
         let record_bytes = record.len();
-        context.slices.charge_cost(self.get_next_apply_cost());
+        context
+            .slices
+            .charge_cost(self.get_next_apply_cost(context, shared));
+        let is_delegated = self.delegates_next_commit(context, shared);
         self.tick_outcomes.resolve_up_to(context, id);
         if let Some(leases) =
             (self.leadership.as_mut()).and_then(|leadership| leadership.leases.as_mut())
@@ -164,15 +170,25 @@ impl Replica {
         }
         (self.backlog).push_record(&mut shared.backlogs, id.index, record);
         let commit_queue =
-            (self.leadership.as_ref()).map(|leadership| &leadership.server.commit_queue);
-        let may_defer = match commit_queue.and_then(|queue| queue.is_deferrable(id.index)) {
-            Some(true) => !(self.leadership.as_deref()).is_some_and(Leadership::has_change_readers),
-            Some(false) => {
-                self.unreleased_index = Some(id.index);
-                return self.apply_backlog(context, shared);
-            }
-            None => self.elected_term.is_none(),
-        };
+            (self.leadership.as_mut()).map(|leadership| &mut leadership.server.commit_queue);
+        let may_defer =
+            match commit_queue.and_then(|queue| Some((queue.is_deferrable(id.index)?, queue))) {
+                Some((true, _)) => {
+                    !(self.leadership.as_deref()).is_some_and(Leadership::has_change_readers)
+                }
+                Some((false, queue)) => {
+                    queue.await_apply();
+                    if !is_delegated {
+                        return self.apply_backlog(context, shared);
+                    }
+                    (self.backlog).cancel_apply(&mut shared.backlogs, self.state.get_id());
+                    return match self.state.is_lent_for_commits() {
+                        true => Ok(()),
+                        false => self.end_loan(context, shared),
+                    };
+                }
+                None => self.elected_term.is_none(),
+            };
         let has_responses = self.release_tick(context, id.index);
         if !may_defer || (has_responses && !is_busy) {
             return self.apply_backlog(context, shared);
@@ -207,19 +223,15 @@ impl Replica {
         })
     }
 
-    /// Returns the cost of the writes in the record that this leader expects to commit next.
-    pub fn get_next_apply_cost(&self) -> usize {
-        (self.leadership.as_ref()).map_or(0, |leadership| {
-            leadership.server.commit_queue.get_next_apply_cost()
-        })
-    }
-
     /// Applies as much of a large backlog as the slice allows. Returns whether it needs another one.
     pub fn apply_backlog_slice(
         &mut self,
         context: &mut Context,
         shared: &mut SharedResources,
     ) -> Result<bool, FatalError> {
+        if self.has_delegated_commits() {
+            return Ok(false);
+        }
         if self.backlog.needs_slices() {
             let max_bytes = context.slices.get_budget().div_ceil(APPLY_COST_PER_BYTE);
             let byte_count = self.apply_backlog_part(context, shared, max_bytes)?;
@@ -237,12 +249,6 @@ impl Replica {
     ) -> Result<(), FatalError> {
         self.apply_backlog_part(context, shared, usize::MAX)?;
         self.is_blocked = !self.backlog.get_records().is_empty();
-        if !self.is_blocked
-            && let Some(index) = self.unreleased_index.take()
-            && self.release_tick(context, index)
-        {
-            self.send_released_responses(context);
-        }
         Ok(())
     }
 
@@ -294,11 +300,20 @@ impl Replica {
         self.state.set_omits_cut_snapshots(omits_snapshots);
     }
 
+    /// Releases the leader's records that have waited for the state. It sends their responses, and
+    /// those of the deferred records, unless the state lacks one of the latter.
     fn send_released_responses(&mut self, context: &mut Context) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership
-                .server
-                .send_released_responses(context, &self.state);
+        let Some(Leadership { server, .. }) = self.leadership.as_deref_mut() else {
+            return;
+        };
+        let mut has_deferred_records = !self.backlog.get_records().is_empty();
+        while let Some(tick) = (server.commit_queue).pop_applied(self.state.get_applied_index()) {
+            server.release_tick(context, &self.state, tick);
+            // No record is deferred behind one that waits for the state.
+            has_deferred_records = false;
+        }
+        if !has_deferred_records {
+            server.send_released_responses(context, &self.state);
         }
     }
 
@@ -399,6 +414,7 @@ impl Replica {
             self.last_led_epoch = Some(self.state.get_epoch());
         }
         self.forget_term();
+        self.redirect_waiting_reads(context);
         self.release_from_host(context);
         if let Some(leadership) = self.leadership.take() {
             leadership.redirect_requests(context);
@@ -448,7 +464,9 @@ impl Replica {
         {
             self.sweep_accounts(context, EvictedAccounts::default());
         }
+        self.resume_reads(context);
         let timeout = self.advance_leadership(context, condition, shared)?;
+        self.request_commit_job(shared);
         Ok(timeout.into_iter().chain(self.sweep_time).min())
     }
 
@@ -486,12 +504,14 @@ impl Replica {
         } else {
             self.failures.query_leader(context, self.state.get_id());
         }
+        let awaits_job = self.is_blocked || self.has_delegated_commits();
         while let Some(leadership) = &mut self.leadership
+            && !self.state.is_lent_for_commits()
             && (leadership.server.parcel_gate).poll_open(context, &self.state)
         {
             let (term, exchange) = (leadership.server.term, &mut leadership.server.exchange);
             (shared.frame_router).transmit_frames(context, term, exchange, &self.state);
-            if self.is_blocked || !exchange.needs_current_state(&self.state) {
+            if awaits_job || self.is_blocked || !exchange.needs_current_state(&self.state) {
                 break;
             }
             self.apply_backlog(context, shared)?;
@@ -505,10 +525,12 @@ impl Replica {
                 .into_iter()
                 .chain(probation_end_time))
             .min()
-            .map(|time| match self.is_blocked && time <= now {
-                true => now + BLOCKED_RETRY_DELAY,
-                false => time,
-            })
+            .map(
+                |time| match (awaits_job || self.is_blocked) && time <= now {
+                    true => now + BLOCKED_RETRY_DELAY,
+                    false => time,
+                },
+            )
         }))
     }
 
@@ -597,7 +619,7 @@ impl Replica {
             return self.release_from_host(context);
         }
         let (term, tick, tick_rate) = (server.term, leader.get_tick(), leader.get_tick_rate());
-        if schedule.tick_rate.is_some() {
+        if schedule.tick_rate.is_some() && !self.state.is_lent_for_commits() {
             (self.failures).advance_probation(context, &self.state, tick);
         }
         let event = match schedule.tick_rate.replace(tick_rate) {

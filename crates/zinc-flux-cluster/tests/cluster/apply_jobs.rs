@@ -3,15 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::{BackgroundJob, NodeId};
+use zinc_flux_cluster::{
+    BackgroundJob, CoreConfig, JobClass, NodeId, RegionRequest, RegionResponse, Request, RequestId,
+    Response,
+};
+use zinc_flux_ledger::{AccountLookup, Operation};
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{build_plan, build_snapshots};
-use crate::player::{PLAYER, REGION_0, mine_ore};
+use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
 
 /// Starts two regions that node 0 leads, in which every deferred record needs a job.
 fn start_cluster() -> TestCluster {
-    let mut cluster = TestCluster::new(3, |config| config.min_apply_job_bytes = 1);
+    start_configured_cluster(|config| config.min_apply_job_bytes = 1)
+}
+
+fn start_configured_cluster(configure_node: fn(&mut CoreConfig)) -> TestCluster {
+    let mut cluster = TestCluster::new(3, configure_node);
     (cluster.nodes.iter_mut()).for_each(|node| node.runs_jobs = true);
     let mut plan = build_plan(3, 2, 60.0);
     Arc::make_mut(&mut plan).initial_leaders = vec![NodeId(0); 2];
@@ -27,11 +35,7 @@ fn take_jobs(cluster: &mut TestCluster) -> [BackgroundJob; 3] {
     cluster.run_for(Duration::from_millis(300));
     [0, 1, 2].map(|node| {
         let job = cluster.wait_for(|cluster| cluster.get_core(node).poll_background_job());
-        assert_eq!(
-            job.get_class(),
-            zinc_flux_cluster::JobClass::Apply,
-            "node {node}"
-        );
+        assert_eq!(job.get_class(), JobClass::Apply, "node {node}");
         job
     })
 }
@@ -93,4 +97,99 @@ fn jobs_on_another_thread_race_with_the_node() {
         }
     }
     cluster.assert_balanced(0);
+}
+
+/// Starts two regions that node 0 leads, in which every command needs a commit job. The player has 1 unit.
+fn start_commit_cluster() -> TestCluster {
+    let mut cluster = start_configured_cluster(|config| config.min_commit_job_cost = 1);
+    set_runs_jobs(&mut cluster, true);
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    cluster.run_for(Duration::from_millis(100));
+    set_runs_jobs(&mut cluster, false);
+    cluster
+}
+
+fn set_runs_jobs(cluster: &mut TestCluster, runs_jobs: bool) {
+    (cluster.nodes.iter_mut()).for_each(|node| node.runs_jobs = runs_jobs);
+}
+
+/// Submits `request` for region 0 to node 1, and runs until it would be answered without a job.
+fn submit_request(cluster: &mut TestCluster, request: RegionRequest) -> RequestId {
+    let id = cluster.submit_request(1, Request::Region(REGION_0, request));
+    cluster.run_for(Duration::from_millis(50));
+    id
+}
+
+fn submit_operation(cluster: &mut TestCluster, operation: Operation) -> RequestId {
+    let command = cluster.build_command(7, operation);
+    submit_request(cluster, RegionRequest::ExecuteCommands(vec![command]))
+}
+
+fn take_commit_job(cluster: &mut TestCluster) -> BackgroundJob {
+    cluster.wait_for(|cluster| {
+        let job = cluster.get_core(0).poll_background_job()?;
+        if job.get_class() == JobClass::Commit {
+            return Some(job);
+        }
+        finish_job(cluster, 0, job);
+        None
+    })
+}
+
+#[test]
+fn reply_and_read_wait_for_the_commit_job_of_their_record_and_for_no_later_one() {
+    let mut cluster = start_commit_cluster();
+    let first_id = submit_operation(&mut cluster, mine_ore(2));
+    let first_job = take_commit_job(&mut cluster);
+    let read_id = submit_request(&mut cluster, RegionRequest::ReadAccount(PLAYER));
+    let second_id = submit_operation(&mut cluster, mine_ore(4));
+    assert!(cluster.responses.is_empty());
+    finish_job(&mut cluster, 0, first_job);
+    cluster.wait_for_response(first_id).unwrap();
+    cluster.run_for(Duration::from_millis(50));
+    assert!(!cluster.responses.contains_key(&second_id));
+    set_runs_jobs(&mut cluster, true);
+    cluster.wait_for_response(second_id).unwrap();
+    let response = expect_variant!(
+        cluster.wait_for_response(read_id).unwrap(),
+        Response::Region
+    );
+    let lookup = expect_variant!(response, RegionResponse::Account);
+    let balance = expect_variant!(lookup, AccountLookup::Present).balances[&ORE];
+    assert!([3, 7].contains(&balance), "balance {balance}");
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn parcel_leaves_after_its_commit_job() {
+    let mut cluster = start_commit_cluster();
+    let carry = Operation::Carry {
+        account: PLAYER,
+        to_region: REGION_1,
+    };
+    let id = submit_operation(&mut cluster, carry);
+    let job = take_commit_job(&mut cluster);
+    cluster.run_for(Duration::from_millis(100));
+    let state = cluster.get_core(0).get_region_state(REGION_1).unwrap();
+    assert!(state.get_accounts().is_empty());
+    finish_job(&mut cluster, 0, job);
+    set_runs_jobs(&mut cluster, true);
+    cluster.wait_for_response(id).unwrap();
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(cluster.read_player_balance(REGION_1), 1);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn requests_that_wait_for_a_commit_job_survive_a_failover() {
+    let mut cluster = start_commit_cluster();
+    let command_id = submit_operation(&mut cluster, mine_ore(2));
+    let _job = take_commit_job(&mut cluster);
+    let read_id = submit_request(&mut cluster, RegionRequest::ReadAccount(PLAYER));
+    cluster.kill_process(0);
+    set_runs_jobs(&mut cluster, true);
+    cluster.wait_for_response(command_id).unwrap();
+    cluster.wait_for_response(read_id).unwrap();
+    assert_eq!(cluster.read_player_balance(REGION_0), 3);
+    cluster.assert_balanced(1);
 }

@@ -59,6 +59,8 @@ pub struct LinkExchange {
     random: fastrand::Rng,
     inbox: LinkInbox,
     drained: forwarding::DrainedInput,
+    region: RegionId,
+    quantity_count: usize,
     /// The neighbor of each link.
     peers: SmallVec<[RegionId; 8]>,
     link_version: u64,
@@ -101,6 +103,8 @@ impl LinkExchange {
             random: fastrand::Rng::with_seed(seed),
             inbox: LinkInbox::new(state),
             drained: Default::default(),
+            region: state.id,
+            quantity_count: state.quantities.len(),
             peers: state.list_neighbors().collect(),
             link_version: state.topology.link_version,
             committed_index: state.applied_index,
@@ -236,7 +240,8 @@ impl LinkExchange {
         if state.topology.link_version != self.link_version {
             self.follow_link_changes(state);
         }
-        if self.inbox.peer_registry.len() <= state.quantities.len() {
+        self.quantity_count = state.quantities.len();
+        if self.inbox.peer_registry.len() <= self.quantity_count {
             self.inbox.peer_registry.clear();
         }
         if state.tick_rate != self.tick_rate {

@@ -57,9 +57,20 @@ impl LinkExchange {
         bytes: &[u8],
     ) -> Result<FrameReceipt, FrameError> {
         self.follow_committed_state(state);
-        let index = self
-            .find_link(from)
-            .ok_or(FrameError::NotNeighbor { from, to: state.id })?;
+        self.receive_frame(now, || state, from, bytes)
+    }
+
+    /// Like [`handle_frame`](Self::handle_frame), as of the latest record that the exchange has
+    /// followed. It calls `get_state` only for a frame that defines a new quantity.
+    pub fn receive_frame<'a>(
+        &mut self,
+        now: Duration,
+        get_state: impl FnOnce() -> &'a RegionState,
+        from: RegionId,
+        bytes: &[u8],
+    ) -> Result<FrameReceipt, FrameError> {
+        let to = self.region;
+        let index = (self.find_link(from)).ok_or(FrameError::NotNeighbor { from, to })?;
         if bytes.len() > MAX_FRAME_BYTES {
             return Err(FrameError::Oversized {
                 byte_count: bytes.len(),
@@ -68,7 +79,7 @@ impl LinkExchange {
         let frame = Frame::decode(bytes)?;
         let session = &mut self.inbox.links[index];
         if frame.border_id != session.border_id {
-            return Err(FrameError::NotNeighbor { from, to: state.id });
+            return Err(FrameError::NotNeighbor { from, to });
         }
 
         let held_sequence = session.received.sequence;
@@ -76,7 +87,8 @@ impl LinkExchange {
             .can_advance(&frame)
             .then(|| read_payload(&frame, session.pair_count, held_sequence))
             .transpose()?;
-        let registry = read_registry(frame.registry, state, self.inbox.peer_registry.len())?;
+        let known_count = self.quantity_count.max(self.inbox.peer_registry.len());
+        let registry = read_registry(frame.registry, get_state, known_count)?;
         let has_new_acknowledgement = frame.acknowledged_sequence
             > session.acknowledgement.sequence
             && !frame.acknowledged_totals.is_empty();
@@ -98,7 +110,7 @@ impl LinkExchange {
             session.handle_acknowledgement(&frame);
         }
         session.handle_receipt(&frame);
-        let quantity_count = state.quantities.len().max(self.inbox.peer_registry.len());
+        let quantity_count = self.quantity_count.max(self.inbox.peer_registry.len());
         match payload {
             // A full frame brings the definition of the unknown quantity.
             Some(payload) if payload.quantity_count > quantity_count => {
@@ -165,22 +177,22 @@ fn read_payload(
     })
 }
 
-/// Returns the sender's quantities and bounds, if there are more than this region knows.
+/// Returns the sender's quantities and bounds, if there are more than `known_count`.
 #[inline]
-fn read_registry(
+fn read_registry<'a>(
     section: &[u8],
-    state: &RegionState,
-    pending_length: usize,
+    get_state: impl FnOnce() -> &'a RegionState,
+    known_count: usize,
 ) -> Result<Option<Vec<(QuantityDefinition, u64)>>, DecodeError> {
     if section.is_empty() {
         return Ok(None);
     }
     let mut reader = Reader::new(section);
     let length = reader.read_index("quantity count", MAX_QUANTITY_COUNT + 1)?;
-    if length <= state.quantities.len().max(pending_length) {
+    if length <= known_count {
         return Ok(None);
     }
-    state.check_quantity_count(length)?;
+    get_state().check_quantity_count(length)?;
     let entries = (0..length).map(|_| {
         let (definition, bound) = reader.read_value()?;
         check_field(bound <= MAX_ESCROW_BOUND, "bound", bound as usize)?;

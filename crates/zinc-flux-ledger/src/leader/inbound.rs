@@ -209,9 +209,10 @@ impl RegionLeader {
             &mut self.logged.links[link],
             &mut self.fields,
         )?;
+        let accounts = received.parcels.iter().map(|parcel| parcel.account_id);
+        self.logged.get_accounts().prefetch_slots(accounts);
         for parcel in &received.parcels {
-            self.undo_log
-                .push(self.logged.credit_parcel(link, parcel.clone())?);
+            (self.logged).execute_parcel_credit(link, parcel, &mut self.undo_log)?;
             self.write_event(&Event::Arrival {
                 link: LinkId(link as u16),
                 parcel: parcel.clone(),

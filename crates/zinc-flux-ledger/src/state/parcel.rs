@@ -85,21 +85,47 @@ impl RegionState {
         }))
     }
 
+    /// Reads the states of the unacknowledged parcels that are on disk. It ignores errors, which the
+    /// parcel's frame reports.
+    pub fn load_parcel_states(&self) {
+        if self.get_accounts().has_packed_pages() {
+            for parcel in self.links.iter().flat_map(|link| &link.parcels) {
+                _ = parcel.account.state.load();
+            }
+        }
+    }
+
     pub(super) fn has_outbound_capacity(&self) -> bool {
         let parcel_bytes: usize = self.links.iter().map(|link| link.parcel_bytes).sum();
         parcel_bytes + self.deliveries.measure_outbox() < MAX_OUTBOUND_BYTES
     }
 
-    /// Credits `parcel`, which arrived on `link`. A refusal changes nothing.
-    pub(crate) fn credit_parcel(&mut self, link: usize, parcel: Parcel) -> Result<Undo, Refusal> {
-        let credit_undo =
-            self.credit_account(parcel.account_id, &parcel.account, parcel.state_version)?;
+    /// Credits `parcel`, which arrived on `link`, on a replica. A refusal changes nothing.
+    pub(super) fn credit_parcel(&mut self, link: usize, parcel: Parcel) -> Result<(), Refusal> {
+        self.credit_account(parcel.account_id, &parcel.account, parcel.state_version)?;
         self.record_arrival(parcel.account_id);
         (self.links[link].inbound.counters).count_parcel(&parcel, Sign::Credit);
-        let counter_undo = Undo::from_closure(move |state| {
+        Ok(())
+    }
+
+    /// Like [`credit_parcel`](Self::credit_parcel), on a leader, whose arrivals nothing reports.
+    pub(crate) fn execute_parcel_credit(
+        &mut self,
+        link: usize,
+        parcel: &Parcel,
+        undo_log: &mut Vec<Undo>,
+    ) -> Result<(), Refusal> {
+        undo_log.push(self.credit_account(
+            parcel.account_id,
+            &parcel.account,
+            parcel.state_version,
+        )?);
+        (self.links[link].inbound.counters).count_parcel(parcel, Sign::Credit);
+        let parcel = parcel.clone();
+        undo_log.push(Undo::from_closure(move |state| {
             (state.links[link].inbound.counters).count_parcel(&parcel, Sign::Debit);
-        });
-        Ok(Undo::Pair(Box::new([credit_undo, counter_undo])))
+        }));
+        Ok(())
     }
 
     /// Returns the oldest unacknowledged parcel to `peer`.
@@ -158,11 +184,11 @@ impl RegionState {
         account: &Account,
     ) -> Result<(Account, Vec<Message>), Refusal> {
         self.check_quantities(account.list_units())?;
-        let mut merged = self
-            .accounts
-            .get_account(account_id)
-            .cloned()
-            .unwrap_or_default();
+        let resident = self.accounts.get_account(account_id);
+        if resident.is_none() && account.balances.values().all(|&balance| balance > 0) {
+            return Ok((account.clone(), Vec::new()));
+        }
+        let mut merged = resident.cloned().unwrap_or_default();
         for (&quantity, &amount) in &account.balances {
             let (location, balance) = (Location::Account(account_id), merged.get_balance(quantity));
             merged.set_balance(

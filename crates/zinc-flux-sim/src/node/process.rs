@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    BackgroundJob, CoreConfig, HostEventKind, NodeCore, NodeRole, Now, RequestError, RequestId,
-    hash_secret,
+    BackgroundJob, CoreConfig, HostEventKind, JobClass, NodeCore, NodeRole, Now, RequestError,
+    RequestId, hash_secret,
 };
 use zinc_flux_ledger::{RetentionLimits, WorldId};
 use zinc_flux_replication::NodeId;
@@ -101,6 +101,10 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
         min_apply_job_bytes: match has_small_jobs {
             true => [1, 1 << 10, 128 << 10][(index % 3) as usize],
             false => 128 << 10,
+        },
+        min_commit_job_cost: match has_small_jobs {
+            true => [1, 0, 2 << 10, 64 << 10][(index % 4) as usize],
+            false => 64 << 10,
         },
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
@@ -219,6 +223,9 @@ impl Process {
         for (_, job) in
             (self.background_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
         {
+            if job.get_class() == JobClass::Commit {
+                context.coverage.mark_path(FaultPath::CommitJobFinished);
+            }
             self.role.get_core_mut().finish_background_job(now, job);
         }
         if environment.load_start.is_some() {
@@ -231,11 +238,12 @@ impl Process {
         self.role.run_core(environment, context)?;
         while let Some(job) = self.role.get_core_mut().poll_background_job() {
             // With a job for every record, the mean must stay well below a frame.
-            let exponent = if environment.options.uses_state_jobs {
-                100
-            } else {
-                4
-            };
+            let exponent =
+                if environment.options.uses_state_jobs || job.get_class() == JobClass::Commit {
+                    100
+                } else {
+                    4
+                };
             let duration = MAX_JOB_DURATION.mul_f64(context.rng.f64().powi(exponent));
             self.background_jobs.push((context.time + duration, job));
         }

@@ -17,7 +17,7 @@ use crate::event::HostEventKind;
 use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
 use crate::region::account_cache::{TableKind, is_large_table};
 use crate::region::apply_jobs::ApplyJob;
-use crate::region::background_job::{JobKind, RegionJob};
+use crate::region::background_job::{JobClass, JobKind, RegionJob};
 use crate::region::failure::FailureHistory;
 use crate::region::replica::{OrderedInput, Replica};
 use crate::region::snapshot_jobs::SnapshotUse;
@@ -36,7 +36,8 @@ impl RegionHost {
     ) -> Result<(), FatalError> {
         if let Some(replica) = self.replicas.get_mut(region)
             && (!replica.postponed_commits.is_empty()
-                || (context.slices.get_budget() == 0 && replica.get_next_apply_cost() > 0))
+                || (context.slices.get_budget() == 0
+                    && replica.get_next_apply_cost(context, &self.shared) > 0))
         {
             replica.postponed_commits.push_back(record);
             context.slices.postpone_apply(region);
@@ -114,8 +115,17 @@ impl RegionHost {
                 self.resume_inputs(context, region)?;
                 self.apply_backlog(context, region)?;
             }
+            GroupEvent::ReadReady { .. } if self.prepare_read(context, region)? => {
+                if let Some(replica) = self.replicas.mark_dirty(region) {
+                    replica.push_waiting_read(OrderedInput::Event(event));
+                }
+                return Ok(());
+            }
             _ => {
-                if !matches!(event, GroupEvent::Committed { .. }) {
+                if !matches!(
+                    event,
+                    GroupEvent::Committed { .. } | GroupEvent::ReadReady { .. }
+                ) {
                     self.apply_backlog(context, region)?;
                 }
                 if let Some(replica) = self.find_blocked_replica(region) {
@@ -209,27 +219,38 @@ impl RegionHost {
         region: RegionId,
         request: AnyRegionRequest,
     ) -> Result<(), FatalError> {
-        // Commands run on the speculative state. An audit reaches all regions at once, and its cut is
-        // read only after the marker is applied.
-        if request.get_commands().is_empty()
-            && !matches!(
-                request,
-                AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(..))
-            )
-        {
-            self.apply_backlog(context, region)?;
-            if let Some(replica) = self.find_blocked_replica(region) {
-                if replica.waiting_inputs.len() >= MAX_WAITING_INPUT_COUNT {
-                    context.respond(reply_to, Err(RequestError::Overloaded));
-                } else {
-                    (replica.waiting_inputs).push_back(OrderedInput::Request(reply_to, request));
+        // Commands and deliveries run on the speculative state. An audit reaches all regions at once,
+        // and its cut is read only after the marker is applied.
+        use RegionPeerRequest::{Deliver, TakeCut};
+        let is_delegating = (self.replicas.get(region)).is_some_and(Replica::has_waiting_reads);
+        match &request {
+            AnyRegionRequest::Peer(TakeCut(..)) => {}
+            AnyRegionRequest::Peer(Deliver(_)) if is_delegating => {}
+            // A snapshot's reader has its epoch from the cut's report, which followed the marker's apply.
+            _ if is_delegating && request.get_snapshot_range().is_some() => {}
+            _ if !request.get_commands().is_empty() => {
+                if let Some(replica) = self.replicas.get_mut(region).filter(|_| !is_delegating) {
+                    replica.apply_backlog_part(context, &mut self.shared, usize::MAX)?;
                 }
-                return Ok(());
             }
-        } else if !request.get_commands().is_empty()
-            && let Some(replica) = self.replicas.get_mut(region)
-        {
-            replica.apply_backlog_part(context, &mut self.shared, usize::MAX)?;
+            _ => {
+                let awaits_commit_job = self.prepare_read(context, region)?;
+                if let Some(replica) = self.replicas.mark_dirty(region)
+                    && (awaits_commit_job || replica.is_blocked)
+                {
+                    let input = OrderedInput::Request(reply_to, request);
+                    if replica.waiting_inputs.len() + replica.waiting_reads.len()
+                        >= MAX_WAITING_INPUT_COUNT
+                    {
+                        context.respond(reply_to, Err(RequestError::Overloaded));
+                    } else if awaits_commit_job {
+                        replica.push_waiting_read(input);
+                    } else {
+                        replica.waiting_inputs.push_back(input);
+                    }
+                    return Ok(());
+                }
+            }
         }
         if let Some((epoch, range)) = request.get_snapshot_range() {
             if self.start_cut_read(context, reply_to, (region, epoch), range) {
@@ -269,11 +290,37 @@ impl RegionHost {
         true
     }
 
-    /// Applies every record of `region` that has committed, or blocks its replica.
-    fn apply_backlog(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
+    fn handle_postponed_commits(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+    ) -> Result<(), FatalError> {
         while let Some(record) = self.pop_postponed_commit(region) {
             self.handle_commit(context, region, record)?;
         }
+        Ok(())
+    }
+
+    /// Like [`apply_backlog`](Self::apply_backlog), but leaves to commit jobs what they have. Returns
+    /// whether a read must join those that wait for them.
+    fn prepare_read(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+    ) -> Result<bool, FatalError> {
+        self.handle_postponed_commits(context, region)?;
+        let Some(replica) = self.replicas.get_mut(region) else {
+            return Ok(false);
+        };
+        if !replica.has_delegated_commits() {
+            replica.apply_backlog(context, &mut self.shared)?;
+        }
+        Ok(!replica.is_blocked && replica.has_waiting_reads())
+    }
+
+    /// Applies every record of `region` that has committed, or blocks its replica.
+    fn apply_backlog(&mut self, context: &mut Context, region: RegionId) -> Result<(), FatalError> {
+        self.handle_postponed_commits(context, region)?;
         match self.replicas.get_mut(region) {
             Some(replica) => replica.apply_backlog(context, &mut self.shared),
             None => Ok(()),
@@ -312,7 +359,11 @@ impl RegionHost {
                     if let Some(replica) = self.replicas.get_mut(loan.get_region())
                         && replica.state.is_current_loan(loan)
                     {
+                        let has_delegated_commits = replica.has_delegated_commits();
                         replica.end_loan(context, &mut self.shared)?;
+                        if has_delegated_commits {
+                            self.replicas.mark_dirty(loan.get_region());
+                        }
                     }
                 }
             }
@@ -333,6 +384,9 @@ impl RegionHost {
     }
 
     pub fn poll_background_job(&mut self, context: &mut Context) -> Option<RegionJob> {
+        if let Some(job) = self.poll_apply_job(JobClass::Commit) {
+            return Some(RegionJob(JobKind::Apply(job)));
+        }
         let state_job = (self
             .shared
             .validation_jobs
@@ -342,14 +396,18 @@ impl RegionHost {
         let poll_snapshot_job = || self.shared.snapshot_jobs.poll_job().map(JobKind::Snapshot);
         let job = (state_job.or_else(poll_snapshot_job))
             .or_else(|| self.poll_account_job(context).map(JobKind::Account));
-        (job.or_else(|| self.poll_apply_job().map(JobKind::Apply))).map(RegionJob)
+        (job.or_else(|| self.poll_apply_job(JobClass::Apply).map(JobKind::Apply))).map(RegionJob)
     }
 
-    fn poll_apply_job(&mut self) -> Option<ApplyJob> {
+    fn poll_apply_job(&mut self, class: JobClass) -> Option<ApplyJob> {
+        let regions = match class {
+            JobClass::Commit => &mut self.shared.commit_job_regions,
+            _ => &mut self.shared.apply_job_regions,
+        };
         let mut loans = Vec::new();
-        for region in std::mem::take(&mut self.shared.apply_job_regions) {
+        for region in std::mem::take(regions) {
             if let Some(replica) = self.replicas.get_mut(region)
-                && let Some(loan) = replica.begin_loan(&mut self.shared)
+                && let Some(loan) = replica.begin_loan(&mut self.shared, class)
             {
                 // Leaders go first, because their next frame recalls the state.
                 let index = if replica.leadership.is_some() {
@@ -360,6 +418,6 @@ impl RegionHost {
                 loans.insert(index, loan);
             }
         }
-        (!loans.is_empty()).then_some(ApplyJob { loans })
+        (!loans.is_empty()).then_some(ApplyJob { class, loans })
     }
 }

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::message::get_group_id;
 use crate::region::apply_jobs::Loan;
+use crate::region::background_job::JobClass;
 use crate::region::lease::EventHistory;
 use crate::region::state_jobs::{StateJob, StateOutput, StateTask, is_job_worthwhile};
 use crate::region::writer::build_ledger_config;
@@ -86,7 +87,6 @@ impl Replica {
     /// Drops the job and the waiting events that belong to a term which has ended.
     pub(super) fn forget_term(&mut self) {
         self.job.take_if(|job| job.is_takeover);
-        self.unreleased_index = None;
         self.waiting_inputs.retain(|input| {
             use GroupEvent::{LeadershipAcquired, ReadReady};
             !matches!(
@@ -210,14 +210,21 @@ impl Replica {
 
     /// Lends the state to the apply job that was requested, unless the backlog has been applied since,
     /// or a state job has it.
-    pub fn begin_loan(&mut self, shared: &mut SharedResources) -> Option<Arc<Loan>> {
+    pub fn begin_loan(
+        &mut self,
+        shared: &mut SharedResources,
+        class: JobClass,
+    ) -> Option<Arc<Loan>> {
         let was_requested = std::mem::take(&mut self.awaits_apply_job);
         if !was_requested || self.job.is_some() || self.backlog.get_records().is_empty() {
             return None;
         }
         self.configure_state();
         (self.backlog).cancel_apply(&mut shared.backlogs, self.state.get_id());
-        Some(self.state.begin_loan(self.backlog.get_records().to_vec()))
+        Some(
+            self.state
+                .begin_loan(self.backlog.get_records().to_vec(), class),
+        )
     }
 
     /// Takes the state back from its apply job, if it has one, and schedules the remaining records.
@@ -231,9 +238,9 @@ impl Replica {
         };
         self.handle_job_summaries(context, shared, &summaries);
         let region = self.state.get_id();
-        if self.backlog.get_records().is_empty() {
+        self.send_released_responses(context);
+        if self.backlog.get_records().is_empty() || self.has_delegated_commits() {
             (self.backlog).cancel_apply(&mut shared.backlogs, region);
-            self.send_released_responses(context);
         } else {
             // A leader may have responses that wait for these records.
             let is_urgent = self.leadership.is_some();
