@@ -31,10 +31,12 @@ pub struct CommandBatch {
     last_key: CommandKey,
     /// The accounts that flat commands name, each with the index of its command.
     flat_accounts: Vec<(usize, AccountId)>,
+    /// The cells that flat commands name, and possibly others.
     flat_cells: Vec<(QuantityId, u32)>,
     flat_operation_count: usize,
     /// It exceeds the ID of every quantity that a flat command names.
     flat_quantity_count: usize,
+    skips_lookups: bool,
 }
 
 impl Command {
@@ -95,6 +97,7 @@ impl CommandBatch {
             flat_cells: Vec::new(),
             flat_operation_count: 0,
             flat_quantity_count: 0,
+            skips_lookups: false,
         }
     }
 
@@ -111,6 +114,17 @@ impl CommandBatch {
     /// Returns the caller against whom the batch counts.
     pub fn get_caller(&self) -> &str {
         &self.caller
+    }
+
+    /// Declares that the commands have no order, and that none waits for the account registry. One that
+    /// would wait fails with [`AccountUnresolved`](crate::CommandError::AccountUnresolved) instead.
+    pub fn skip_lookups(&mut self) {
+        self.skips_lookups = true;
+    }
+
+    /// Returns whether [`skip_lookups`](Self::skip_lookups) was called.
+    pub fn skips_lookups(&self) -> bool {
+        self.skips_lookups
     }
 
     /// Returns the number of commands.
@@ -253,34 +267,78 @@ impl CommandBatch {
         self.flat_quantity_count
     }
 
-    /// Moves the commands at the ascending `indexes` to a new batch.
+    /// Moves the commands at the ascending `indexes` to a new batch, which does not skip lookups. It
+    /// copies the other commands without decoding them.
     pub fn split_off_commands(&mut self, indexes: &[usize]) -> Self {
-        let mut batches = [self.create_similar(), Self::new(self.caller.clone())];
+        let mut selected_batch = Self::new(self.caller.clone());
+        let items = std::mem::take(&mut self.items);
+        self.items.reserve(items.len());
+        let (mut reader, mut selected_indexes) =
+            (ItemReader::new(&items), indexes.iter().peekable());
+        // The items from `copy_offset` on are yet to be copied. A flat one after a gap needs its key.
+        let (mut copy_offset, mut has_gap) = (0, false);
         let mut general_commands = std::mem::take(&mut self.general_commands).into_iter();
-        let mut indexes = indexes.iter().copied().peekable();
-        for (index, item) in ItemReader::new(&self.items).enumerate() {
-            let batch = &mut batches[usize::from(indexes.next_if_eq(&index).is_some())];
-            match item {
-                Item::Flat(command) => {
-                    write_item(Some(batch.last_key), item, &mut batch.items);
-                    batch.count_flat_command(command.key, command.list_operations());
+        self.general_commands.reserve(general_commands.len());
+        self.last_key = CommandKey(0);
+        for index in 0..self.command_count {
+            let start_offset = items.len() - reader.get_remainder().len();
+            let item = reader.next().expect("each command has an item");
+            let is_selected = selected_indexes.next_if_eq(&&index).is_some();
+            if is_selected || (has_gap && matches!(item, Item::Flat(_))) {
+                self.items
+                    .extend_from_slice(&items[copy_offset..start_offset]);
+                copy_offset = items.len() - reader.get_remainder().len();
+            }
+            match (item, is_selected) {
+                (Item::Flat(command), true) => {
+                    has_gap = true;
+                    write_item(
+                        Some(selected_batch.last_key),
+                        item,
+                        &mut selected_batch.items,
+                    );
+                    selected_batch.count_flat_command(command.key, command.list_operations());
                 }
-                Item::General => {
-                    batch.push_general_command(general_commands.next().expect("each has an item"))
+                (Item::Flat(command), false) => {
+                    if std::mem::take(&mut has_gap) {
+                        write_item(Some(self.last_key), item, &mut self.items);
+                    }
+                    self.last_key = command.key;
+                }
+                (Item::General, _) => {
+                    let command = general_commands.next().expect("each has an item");
+                    match is_selected {
+                        true => selected_batch.push_general_command(command),
+                        false => self.general_commands.push(command),
+                    }
                 }
             }
         }
-        let selected_batch;
-        [*self, selected_batch] = batches;
+        self.items.extend_from_slice(&items[copy_offset..]);
+        self.command_count -= selected_batch.command_count;
+        self.flat_operation_count -= selected_batch.flat_operation_count;
+        let mut earlier_count = 0;
+        self.flat_accounts.retain_mut(|(index, _)| {
+            while indexes
+                .get(earlier_count)
+                .is_some_and(|other| other < index)
+            {
+                earlier_count += 1;
+            }
+            let is_retained = indexes.get(earlier_count) != Some(index);
+            *index -= earlier_count;
+            is_retained
+        });
         selected_batch
     }
 
     fn decode_parts(
-        (caller, items, general_commands): (&str, &[u8], Vec<Command>),
+        (caller, items, general_commands, skips_lookups): (&str, &[u8], Vec<Command>, bool),
     ) -> Result<Self, DecodeError> {
         let mut batch = Self {
             items: items.to_vec(),
             general_commands,
+            skips_lookups,
             ..Self::new(caller.to_owned())
         };
         let (mut reader, mut general_count) = (ItemReader::new(items), 0);
@@ -325,7 +383,13 @@ impl Serialize for RawBytes<'_> {
 
 impl Serialize for CommandBatch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.caller, RawBytes(&self.items), &self.general_commands).serialize(serializer)
+        (
+            &self.caller,
+            RawBytes(&self.items),
+            &self.general_commands,
+            self.skips_lookups,
+        )
+            .serialize(serializer)
     }
 }
 

@@ -100,6 +100,12 @@ impl Simulation {
         cluster.environment.to_run_time(cluster.time)
     }
 
+    /// Returns whether small inputs take the paths of large ones.
+    pub fn has_small_jobs(&self) -> bool {
+        let cluster = self.get_cluster();
+        cluster.environment.options.has_small_jobs
+    }
+
     pub async fn sleep(&self, duration: Duration) {
         let (sender, receiver) = oneshot::channel();
         let time = self.get_cluster().time + duration;

@@ -63,9 +63,6 @@ impl Loan {
             let result = apply_records_until(state, &records, is_recalled, |_, applied| {
                 summaries.push(applied)
             });
-            if self.class == JobClass::Commit && result.is_ok() {
-                state.load_parcel_states();
-            }
             contents.result = result.map(|()| summaries);
         }
     }

@@ -85,16 +85,6 @@ impl RegionState {
         }))
     }
 
-    /// Reads the states of the unacknowledged parcels that are on disk. It ignores errors, which the
-    /// parcel's frame reports.
-    pub fn load_parcel_states(&self) {
-        if self.get_accounts().has_packed_pages() {
-            for parcel in self.links.iter().flat_map(|link| &link.parcels) {
-                _ = parcel.account.state.load();
-            }
-        }
-    }
-
     pub(super) fn has_outbound_capacity(&self) -> bool {
         let parcel_bytes: usize = self.links.iter().map(|link| link.parcel_bytes).sum();
         parcel_bytes + self.deliveries.measure_outbox() < MAX_OUTBOUND_BYTES

@@ -150,18 +150,29 @@ fn batch_equals_its_commands_on_the_leader_and_on_a_replica() {
 #[test]
 fn batch_keeps_its_commands_when_it_is_encoded_or_split() {
     let (mut random, mut history) = (Rng::with_seed(1), Vec::new());
-    for _ in 0..50 {
+    let (state, _) = create_region();
+    for round in 0..50 {
         let commands = draw_commands(&mut random, START_TIME_MS, &mut history);
         let mut batch = CommandBatch::from_iter(commands.clone());
         let decoded_batch = postcard::from_bytes(&postcard::to_stdvec(&batch).unwrap());
         assert_eq!(decoded_batch.as_ref(), Ok(&batch));
         let (indexes, other_indexes): (Vec<_>, Vec<_>) =
-            (0..commands.len()).partition(|_| random.bool());
+            (0..commands.len()).partition(|_| random.u8(..50) < round);
         let selected_batch = batch.split_off_commands(&indexes);
         for (batch, indexes) in [(selected_batch, indexes), (batch, other_indexes)] {
             let expected = indexes.iter().map(|&index| commands[index].clone());
             assert!((batch.list_commands().map(|command| command.into_owned())).eq(expected));
             assert_eq!(batch.len(), indexes.len());
+            let decoded_batch: CommandBatch =
+                postcard::from_bytes(&postcard::to_stdvec(&batch).unwrap()).unwrap();
+            assert_eq!(
+                batch.count_flat_commands(),
+                decoded_batch.count_flat_commands()
+            );
+            assert_eq!(
+                state.list_slow_commands(&batch),
+                state.list_slow_commands(&decoded_batch)
+            );
         }
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, RegionResponse, RequestError};
+use zinc_flux_ledger::{CommandBatch, CommandError};
 use zinc_flux_replication::NodeId;
 use zinc_flux_workload::history::ReplyOutcome;
 use zinc_flux_workload::{PlayerOptions, PlayerRequest, Players};
@@ -74,9 +75,27 @@ async fn send_command(
     request: PlayerRequest,
 ) {
     let key = request.command.key;
-    let commands = RegionRequest::ExecuteCommands(vec![request.command]);
-    let response = simulation.submit_region_request(node, request.region, commands);
-    let outcome = match response.await {
+    let submit_batch = |skips_lookups| {
+        let mut batch = CommandBatch::from_iter([request.command.clone()]);
+        if skips_lookups {
+            batch.skip_lookups();
+        }
+        simulation.submit_region_request(
+            node,
+            request.region,
+            RegionRequest::ExecuteBatch(batch.into()),
+        )
+    };
+    // Like a command in a large batch of a stream, it is submitted again if it needs a lookup.
+    let skips_lookups = simulation.has_small_jobs() && key.get_unix_time_ms().is_multiple_of(4);
+    let mut response = submit_batch(skips_lookups).await;
+    if let Ok(RegionResponse::Commands(results)) = &response
+        && skips_lookups
+        && matches!(results[0], Err(CommandError::AccountUnresolved { .. }))
+    {
+        response = submit_batch(false).await.or(response);
+    }
+    let outcome = match response {
         Ok(RegionResponse::Commands(results)) => {
             if results[0].as_ref().is_ok_and(|reply| reply.is_duplicate) {
                 simulation.mark_path(FaultPath::CommandDeduplicated);

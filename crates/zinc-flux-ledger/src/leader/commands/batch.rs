@@ -40,12 +40,16 @@ impl RegionLeader {
     }
 
     /// Adds the accounts that the commands of `batch` lack to `accounts`, and returns how many commands
-    /// lack one. It loads the other accounts into the CPU cache, for the execution.
+    /// lack one. It loads the other accounts into the CPU cache, for the execution. A batch that
+    /// [skips lookups](CommandBatch::skip_lookups) lacks none.
     pub fn collect_missing_batch_accounts(
         &mut self,
         batch: &CommandBatch,
         accounts: &mut BTreeMap<AccountId, MissingAccount>,
     ) -> usize {
+        if batch.skips_lookups() {
+            return 0;
+        }
         let table = self.logged.get_accounts();
         batch.prefetch_accounts(table);
         let presence = Vec::from_iter(
@@ -71,7 +75,7 @@ impl RegionLeader {
     /// Executes the commands of `batch` in order, each like [`execute_command`](Self::execute_command).
     ///
     /// With `is_resent`, an earlier copy of the batch may have run. A command that it left without a
-    /// result is then not executed if a later one has a result.
+    /// result is then not executed if a later one has a result, unless the commands have no order.
     pub fn execute_batch(
         &mut self,
         batch: &CommandBatch,
@@ -79,13 +83,12 @@ impl RegionLeader {
         is_resent: bool,
     ) -> Vec<Result<CommandReply, CommandError>> {
         let mut last_known_index = None;
-        if is_resent {
+        if is_resent && !batch.skips_lookups() {
             last_known_index = (batch.list_items().enumerate())
                 .filter(|(_, command)| !self.logged.is_new_key(command.get_key()))
                 .map(|(index, _)| index)
                 .last();
         }
-        // A batch that has waited for an account finds the others no longer cached.
         batch.prefetch_accounts(self.logged.get_accounts());
         for &(quantity, cell) in batch.get_flat_cells() {
             self.fields.prefetch_cell(quantity.0.into(), cell);

@@ -11,6 +11,7 @@ mod row;
 mod run;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bucket::{Bucket, BucketId, RowUndo, StoredOutcome, StoredResult, Usage, list_read_entries};
 use bytes::Bytes;
@@ -129,6 +130,9 @@ pub(crate) struct KeyTable {
     /// The region's [retention limit](super::retention_limit). Stored separately.
     #[serde(skip)]
     pub(super) limit_bytes: Option<u32>,
+    /// Keys that are neither stored nor expired. The next command of a batch is likely to have one.
+    #[serde(skip)]
+    new_keys: Range<u128>,
 }
 
 /// Returns whether a table retains keys only for `MIN_AGE_MS`, also without a limit.
@@ -208,6 +212,9 @@ impl KeyTable {
         &mut self,
         key: CommandKey,
     ) -> Result<Option<StoredResult<Option<StoredOutcome>>>, CommandError> {
+        if self.new_keys.contains(&key.0) {
+            return Ok(None);
+        }
         let bucket = self.buckets.get_mut(&BucketId::from_key(key));
         if let Some(result) = bucket.and_then(|bucket| bucket.find_result(key)) {
             return Ok(Some(result));
@@ -282,6 +289,7 @@ impl KeyTable {
         outcome: &CommandOutcome,
         may_extend_run: bool,
     ) -> KeyUndo {
+        self.exclude_from_new_keys(key, key);
         let bucket_id = BucketId::from_key(key);
         let bucket = (self.buckets.entry(bucket_id)).or_insert_with(|| Bucket::new(tick));
         let insertion_time_ms = bucket.insertion_time_ms.take();
@@ -352,6 +360,7 @@ impl KeyTable {
     /// Ages the keys, and evicts those that the table need not retain. In a record of format 2, large
     /// results also evict the last `MIN_KEY_COUNT` keys.
     pub fn advance_clock(&mut self, clock: KeyClock, format_version: u8) {
+        self.new_keys = 0..0;
         self.elapsed_ms = self.elapsed_ms.saturating_add(clock.interval_ms);
         let max_step_ms = (clock.interval_ms).saturating_add(clock.interval_ms / CATCH_UP_DIVISOR);
         // The first reading may be wrong already, which an earlier key then reveals.
@@ -573,7 +582,7 @@ impl KeyTable {
             return;
         };
         let keys = std::mem::take(&mut **keys);
-        self.mode = TableMode::Untracked;
+        (self.mode, self.new_keys) = (TableMode::Untracked, 0..0);
         let outputs = Vec::new();
         let plain_outcome = CommandOutcome::Applied { outputs };
         for (key, (fingerprint, tick)) in keys.results {

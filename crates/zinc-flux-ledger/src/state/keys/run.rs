@@ -43,12 +43,24 @@ impl KeyTable {
     /// Returns how many consecutive keys from `key` on are neither stored nor expired, up to the end of
     /// its block.
     pub fn count_new_keys(&mut self, key: CommandKey) -> usize {
+        if self.new_keys.contains(&key.0) {
+            return (self.new_keys.end - key.0) as usize;
+        }
         let bucket = self.buckets.get_mut(&BucketId::from_key(key));
         let stored_distance = bucket.and_then(|bucket| bucket.find_stored_distance(key));
         let expired_distance = (self.expired_keys.find_next_range(key))
             .map(|(first_key, _)| first_key.0.saturating_sub(key.0));
-        (stored_distance.into_iter().chain(expired_distance))
-            .fold(BLOCK_LENGTH - key.0 % BLOCK_LENGTH, u128::min) as usize
+        let key_count = (stored_distance.into_iter().chain(expired_distance))
+            .fold(BLOCK_LENGTH - key.0 % BLOCK_LENGTH, u128::min);
+        self.new_keys = key.0..key.0.saturating_add(key_count);
+        key_count as usize
+    }
+
+    /// Notes that the keys from `first_key` to `last_key` are being stored.
+    pub(super) fn exclude_from_new_keys(&mut self, first_key: CommandKey, last_key: CommandKey) {
+        if first_key.0 < self.new_keys.end && last_key.0 >= self.new_keys.start {
+            self.new_keys.start = last_key.0.saturating_add(1);
+        }
     }
 
     /// Stores the keys of `run`, which were executed in `tick`, and empties it.
@@ -62,6 +74,7 @@ impl KeyTable {
         };
         self.insert(first_key, fingerprint.into(), tick, &outcome, true);
         if !later_fingerprints.is_empty() {
+            self.exclude_from_new_keys(first_key, run.last_key);
             let bucket_id = BucketId::from_key(first_key);
             let bucket = (self.buckets.get_mut(&bucket_id)).expect("the first key was inserted");
             self.usage += bucket.extend_last_row(run.last_key, later_fingerprints);

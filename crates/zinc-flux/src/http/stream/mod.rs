@@ -14,6 +14,7 @@ mod parser;
 mod read_queue;
 mod reader;
 mod replies;
+mod requests;
 mod socket;
 
 use std::io;

@@ -6,28 +6,17 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
-use zinc_flux_api::{LeaderHint, StreamReply};
-use zinc_flux_cluster::control::ClusterView;
-use zinc_flux_cluster::{
-    GroupId, NodeCore, RegionRequest, RegionResponse, Request, RequestResult, Response,
-};
-use zinc_flux_ledger::{CommandError, CommandReply, RegionId};
 
 use super::batches::{AddressedBatch, BatchBuilder};
 use super::decoder::FlatDecoder;
 use super::input::Input;
 use super::read_queue::{ROUND_BYTES, ReadQueue};
 use super::replies::ReplyQueue;
-use crate::driver::ResponseCallback;
+use super::requests::create_requests;
 use crate::handle::FlushMode;
-use crate::http::endpoints::commands::encode_reply;
-use crate::http::problem::{ApiResult, expect_response};
-use crate::http::registry::Registry;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
-/// A leader executes a batch in one step, and creating an account takes ten times as long as a move.
-const MAX_SLOW_BATCH_LENGTH: usize = 144;
 const MAX_EVENT_COUNT: usize = 1024;
 /// Streams are checked for their timeout this often per `io_timeout_ms`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
@@ -257,71 +246,4 @@ impl Reader {
             create_requests(&replies, core, batches)
         });
     }
-}
-
-fn create_requests(
-    replies: &Arc<ReplyQueue>,
-    core: &NodeCore,
-    mut batches: Vec<AddressedBatch>,
-) -> Vec<(Request, ResponseCallback)> {
-    let mut slow_batches = Vec::new();
-    for batch in &mut batches {
-        let leader = core.get_leader_hint(GroupId(batch.region));
-        batch.is_forwarded = leader != Some(replies.server.node.get_config().node_id);
-        let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
-        // Removing the last commands first leaves the indexes of the others valid.
-        let (start, chunks) = (
-            slow_batches.len(),
-            indexes.chunks(MAX_SLOW_BATCH_LENGTH).rev(),
-        );
-        slow_batches.extend(chunks.filter_map(|chunk| batch.split_off_commands(chunk)));
-        slow_batches[start..].reverse();
-    }
-    (batches.into_iter().chain(slow_batches))
-        .map(|batch| create_request(replies.clone(), batch, core.get_cluster_view().clone()))
-        .collect()
-}
-
-fn take_command_results(
-    result: RequestResult,
-) -> ApiResult<Vec<Result<CommandReply, CommandError>>> {
-    expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
-    Ok(results)
-}
-
-fn create_request(
-    replies: Arc<ReplyQueue>,
-    batch: AddressedBatch,
-    view: Arc<ClusterView>,
-) -> (Request, ResponseCallback) {
-    let addresses = batch.addresses;
-    let request = RegionRequest::ExecuteBatch(batch.commands.into());
-    let callback = move |result: RequestResult| {
-        let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
-            leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| LeaderHint {
-                region: batch.region,
-                url: url.into(),
-            }),
-            ..StreamReply::default()
-        });
-        let results = match take_command_results(result) {
-            Ok(results) => results,
-            Err(error) => return replies.send_common_result(&addresses, Err(error)),
-        };
-        let repeats_result = |position: usize| match results.get(position - 1..=position) {
-            Some([Ok(previous), Ok(reply)]) => {
-                previous.tick == reply.tick && previous.outcome == reply.outcome
-            }
-            Some([previous_result, result]) => previous_result == result,
-            _ => false,
-        };
-        replies.send_results(&addresses, hint.as_ref(), repeats_result, |position| {
-            expect_response!(Some(result) = results.get(position));
-            encode_reply(Registry(view.get_quantities()), result.clone()?)
-        });
-    };
-    (
-        Request::Region(RegionId(batch.region), request),
-        Box::new(callback),
-    )
 }

@@ -108,6 +108,32 @@ async fn shares_keys_with_plain_requests_and_refuses_bad_lines_singly() {
     assert_eq!(cluster.get_ore_balance(0, 42).await, 7);
 }
 
+/// The account exists when the batch is submitted, and needs a claim when its last command runs.
+#[tokio::test]
+async fn command_of_a_large_batch_that_needs_a_lookup_after_all_gets_one() {
+    const COMMAND_COUNT: usize = 30;
+    let cluster = HttpCluster::start(1);
+    let put = json!({"type": "put", "account": "7", "key": "name", "value": "AAAA"});
+    assert_eq!(
+        cluster
+            .post_new_command(json!([put, build_mine(42, 1)]))
+            .await
+            .0,
+        200
+    );
+    let lines = (0..COMMAND_COUNT).map(|index| match index {
+        10 => format_new_line(json!({"type": "close_account", "account": "7"})),
+        20 => format_new_line(build_mine(7, 5)),
+        _ => format_new_line(build_mine(42, 1)),
+    });
+    let lines = String::from_iter(lines);
+    let (_writer, mut replies) = open_stream(&cluster, &cluster.client_config.token, &lines).await;
+    let results = replies.read_results(COMMAND_COUNT).await;
+    assert!(results.iter().all(|result| result.0 == 200), "{results:?}");
+    assert_eq!(cluster.get_ore_balance(0, 7).await, 5);
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 29);
+}
+
 #[tokio::test]
 async fn scopes_and_revocation_apply_to_an_open_stream() {
     let cluster = HttpCluster::start(1);
@@ -121,6 +147,10 @@ async fn scopes_and_revocation_apply_to_an_open_stream() {
     let (mut writer, mut replies) = open_stream(&cluster, &secret, &lines).await;
     let results = replies.read_results(2).await;
     assert_eq!((results[0].0, results[1].0), (200, 403));
+
+    let binary_client = cluster.create_client(|config| config.token = secret.clone());
+    let source = binary_client.execute_operations(0, parse_operations([build_source("ore", 1)]));
+    assert_eq!(source.await.unwrap_err().get_status(), Some(403));
 
     cluster.client.revoke_token("gateway").await.unwrap();
     wait_until(|| cluster.nodes[0].get_cluster_view().tokens.is_empty());
