@@ -31,8 +31,12 @@ const MIDPOINT_DELAY: Duration = Duration::from_micros(300);
 
 /// A node whose slow regions keep exchanging parcels commits those once per this interval.
 const PARCEL_INTERVAL: Duration = Duration::from_millis(5);
-/// The same for payments that arrive, for which no command waits.
+/// The same for deliveries of payments, for which no command waits. It is shorter if more than
+/// `COMMIT_DELIVERY_COUNT` arrive within it.
 pub(crate) const PAYMENT_INTERVAL: Duration = Duration::from_millis(100);
+const COMMIT_DELIVERY_COUNT: u32 = 16;
+/// The node may be ahead of either rate by this many commits, so that occasional records never wait.
+const MAX_LEAD_COMMIT_COUNT: u32 = 20;
 
 /// A delivery of more payments is worth a sync of its own.
 const MAX_PACED_PAYMENT_COUNT: usize = 16;
@@ -47,18 +51,8 @@ pub(crate) fn has_only_few_payments(request: &AnyRegionRequest) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) enum PacedContents {
     Parcels,
-    Payments,
-}
-
-impl PacedContents {
-    fn get_limit(self) -> RateLimit {
-        let interval = match self {
-            Self::Parcels => PARCEL_INTERVAL,
-            Self::Payments => PAYMENT_INTERVAL,
-        };
-        let max_lead = 20 * interval;
-        RateLimit { interval, max_lead }
-    }
+    /// This many deliveries of payments.
+    Payments(u32),
 }
 
 /// The latest frame of a node's fast regions.
@@ -78,8 +72,11 @@ pub(crate) struct CommandTraffic {
     overlap_count: usize,
     busy_end: Duration,
     frame: Option<CommandFrame>,
-    /// By [`PacedContents`], when such records last committed, and their rate.
+    /// For parcels and for payments, when such records last committed, and their rate.
     paced_commits: [(Duration, RateLimiter); 2],
+    /// The paced deliveries that have committed in the previous window, and in the one until `delivery_window_end`.
+    delivery_counts: [u32; 2],
+    delivery_window_end: Duration,
     wake_time: Duration,
 }
 
@@ -104,6 +101,14 @@ impl CommandTraffic {
         if self.overlap_count >= MIN_OVERLAP_COUNT {
             self.busy_end = now + BUSY_DURATION;
         }
+    }
+
+    fn count_deliveries(&mut self, now: Duration, count: u32) {
+        if now >= self.delivery_window_end {
+            self.delivery_counts = [self.delivery_counts[1], 0];
+            self.delivery_window_end = now + WINDOW;
+        }
+        self.delivery_counts[1] = self.delivery_counts[1].saturating_add(count);
     }
 
     /// Records that a region begins a tick, and will begin the next after `period`.
@@ -143,13 +148,27 @@ impl CommandTraffic {
     /// Returns until when a slow region's record with only `contents` waits. With `None`, it counts as
     /// committed now.
     pub fn pace_record(&mut self, now: Duration, contents: PacedContents) -> Option<Duration> {
-        let (commit_time, limiter) = &mut self.paced_commits[contents as usize];
+        let (index, interval) = match contents {
+            PacedContents::Parcels => (0, PARCEL_INTERVAL),
+            PacedContents::Payments(_) => {
+                let count = self.delivery_counts.into_iter().fold(1, u32::max);
+                (
+                    1,
+                    (WINDOW * COMMIT_DELIVERY_COUNT / count).min(PAYMENT_INTERVAL),
+                )
+            }
+        };
+        let max_lead = interval * MAX_LEAD_COMMIT_COUNT;
+        let (commit_time, limiter) = &mut self.paced_commits[index];
         if now != *commit_time {
-            if let Err(time) = limiter.admit_event(now, contents.get_limit()) {
+            if let Err(time) = limiter.admit_event(now, RateLimit { interval, max_lead }) {
                 self.request_wake(now, time);
                 return Some(time);
             }
             *commit_time = now;
+        }
+        if let PacedContents::Payments(count) = contents {
+            self.count_deliveries(now, count);
         }
         None
     }
@@ -187,6 +206,29 @@ mod tests {
             deadline.is_none()
         });
         commits.count()
+    }
+
+    #[test]
+    fn payments_wait_for_a_shorter_time_at_a_higher_rate() {
+        let measure_max_delay_ms = |interval_us| {
+            let (mut traffic, mut waiting_count) = (CommandTraffic::default(), 0);
+            let times = (1_000_000..9_000_000)
+                .step_by(interval_us)
+                .map(Duration::from_micros);
+            let delays = times.filter_map(|now| {
+                waiting_count += 1;
+                let Some(deadline) =
+                    traffic.pace_record(now, PacedContents::Payments(waiting_count))
+                else {
+                    waiting_count = 0;
+                    return None;
+                };
+                (now.as_secs() >= 8).then(|| (deadline - now).as_millis())
+            });
+            delays.max()
+        };
+        let delays_ms = [200_000, 10_000, 250].map(measure_max_delay_ms);
+        assert_eq!(delays_ms, [None, Some(90), Some(3)]);
     }
 
     #[test]

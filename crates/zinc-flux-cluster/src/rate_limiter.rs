@@ -17,6 +17,8 @@ pub(crate) struct RateLimiter {
 impl RateLimiter {
     /// Counts an event at `now`, or returns the later time from which `limit` admits one.
     pub fn admit_event(&mut self, now: Duration, limit: RateLimit) -> Result<(), Duration> {
+        // The previous limit may have been lower.
+        self.paced_time = self.paced_time.min(now + limit.max_lead + limit.interval);
         let earliest_time = self.paced_time.saturating_sub(limit.max_lead);
         if now < earliest_time {
             return Err(earliest_time);

@@ -79,6 +79,8 @@ pub(crate) struct AccountGate {
     claims: ClaimQueue,
     /// When the parked requests are next reviewed.
     review_time: Option<Duration>,
+    /// Whether a delivery has run since the parked acceptances were reviewed.
+    has_new_delivery: bool,
     pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<(AccountId, MissingAccount)>)>,
     /// The results that wait for an open tick to end, or for the admission of their grants' markers.
     finished_searches: Vec<FinishedSearch>,
@@ -137,12 +139,29 @@ impl AccountGate {
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         self.release_request(context, leader).or_else(|| {
             loop {
-                let request = pop_request(context, leader)?;
+                let Some(request) = pop_request(context, leader) else {
+                    return self.release_acceptance(context, leader);
+                };
                 if let Some(request) = self.admit_request(context, leader, request) {
                     return Some(request);
                 }
             }
         })
+    }
+
+    /// Lets an acceptance join the record in which its offer arrives.
+    fn release_acceptance(
+        &mut self,
+        context: &mut impl WriterContext,
+        leader: &mut RegionLeader,
+    ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        if !std::mem::take(&mut self.has_new_delivery)
+            || !(self.parked_requests.iter()).any(|parked| parked.offer_deadline.is_some())
+        {
+            return None;
+        }
+        self.recheck_requests(context, leader);
+        self.release_request(context, leader)
     }
 
     /// Returns `request` if it can run now. Otherwise it is parked or answered.
@@ -179,6 +198,9 @@ impl AccountGate {
                     .slices
                     .charge_cost(listed_count * LISTED_ACCOUNT_COST);
                 leader.append_barrier();
+            }
+            AnyRegionRequest::Peer(RegionPeerRequest::Deliver(ref batch)) => {
+                self.has_new_delivery |= batch.count_payments().is_none();
             }
             _ => {
                 let (accounts, has_ready_command) = list_missing_accounts(leader, &request);
@@ -450,12 +472,15 @@ impl AccountGate {
                 self.parked_requests.push(parked);
                 continue;
             }
+            let ended_offer_wait = (parked.offer_deadline).take_if(|time| {
+                *time <= context.get_time() || find_offer_wait(leader, &parked.request).is_none()
+            });
             let is_stale = |(account, missing): (_, MissingAccount)| {
                 (leader.find_missing_account(account, missing.needs_claim))
                     .is_none_or(|current| current.departure != missing.departure)
             };
             if std::mem::take(&mut parked.is_outdated)
-                || parked.offer_deadline.is_some()
+                || ended_offer_wait.is_some()
                 || parked.closure_version != leader.get_closure_version()
                 || parked.accounts.list_accounts().any(is_stale)
             {
@@ -463,9 +488,6 @@ impl AccountGate {
                 let (accounts, _) = list_missing_accounts(leader, &parked.request);
                 (parked.accounts).replace_accounts(accounts, parked.number, &mut self.claims);
             }
-            (parked.offer_deadline).take_if(|time| {
-                *time <= context.get_time() || find_offer_wait(leader, &parked.request).is_none()
-            });
             let is_ready = parked.offer_deadline.is_none()
                 && parked.accounts.list_unresolved().next().is_none()
                 && !(parked.accounts.list_accounts())

@@ -26,8 +26,8 @@ pub(crate) struct OpenWrites {
     first_command_time: Option<Duration>,
     /// Whether it has carries, or input from a neighbor such as a parcel or its acknowledgement.
     pub has_parcels: bool,
-    /// Whether it has small deliveries of only transfers.
-    has_payments: bool,
+    /// The number of its small deliveries of only transfers.
+    payment_delivery_count: u32,
     has_other_requests: bool,
 }
 
@@ -44,7 +44,7 @@ fn has_carry(command: &Command) -> bool {
 impl OpenWrites {
     pub fn record_request(&mut self, now: Duration, request: &AnyRegionRequest) {
         if has_only_few_payments(request) {
-            self.has_payments = true;
+            self.payment_delivery_count += 1;
             return;
         }
         let commands = request.get_commands();
@@ -61,9 +61,13 @@ impl OpenWrites {
     }
 
     fn find_paced_contents(self) -> Option<PacedContents> {
-        match (self.has_other_requests, self.has_parcels, self.has_payments) {
+        match (
+            self.has_other_requests,
+            self.has_parcels,
+            self.payment_delivery_count,
+        ) {
             (false, true, _) => Some(PacedContents::Parcels),
-            (false, false, true) => Some(PacedContents::Payments),
+            (false, false, count @ 1..) => Some(PacedContents::Payments(count)),
             _ => None,
         }
     }

@@ -73,3 +73,17 @@ fn a_closure_needs_no_registry_and_a_transfer_that_misses_it_returns() {
     cluster.wait_for_holdings([100, 100], SELLER);
     assert_eq!(cluster.list_notices(0), [NoticeKind::TransferReturned]);
 }
+
+#[test]
+fn an_acceptance_that_waits_for_its_offer_joins_the_same_record() {
+    let mut cluster = start_market();
+    cluster.is_ticking = false;
+    cluster.delay_packets(0, 8, 40);
+    cluster.apply_command(0, [build_offer(600)]);
+    let applied_index = cluster.get_state(8).get_applied_index();
+    cluster.apply_command(8, [build_acceptance()]);
+    let state = cluster.get_state(8);
+    let entries = state.read_feed(0, usize::MAX).entries;
+    assert_eq!(entries.len(), 3);
+    assert_eq!(state.get_applied_index(), applied_index + 1);
+}
