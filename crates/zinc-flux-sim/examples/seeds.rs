@@ -9,6 +9,10 @@ use clap::Parser;
 use rayon::prelude::*;
 use zinc_flux_sim::{Coverage, Outcome, Scenario};
 
+/// The system's allocator takes about an eighth of a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MAX_PRINTED_FAILURE_COUNT: usize = 12;
 const PROGRESS_INTERVAL: u64 = 10_000;
 

@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use zinc_flux_cluster::{RegionRequest, RegionResponse};
 use zinc_flux_ledger::limits::{MAX_STATE_VALUE_BYTES, MIN_KEY_COUNT, MIN_KEY_RETENTION_MS};
 use zinc_flux_ledger::{Command, CommandError, CommandKey, CommandReply, Operation, RegionId};
@@ -45,7 +47,8 @@ fn create_put(key: &str, length: usize) -> Operation {
     }
 }
 
-/// Sends `command` to random nodes until its region answers.
+/// Sends `command` to random nodes until its region answers. As in the clients, an attempt that has
+/// exceeded `retry_timeout` can still deliver the result.
 pub(super) async fn send_until_answered(
     simulation: &Simulation,
     region: RegionId,
@@ -53,15 +56,28 @@ pub(super) async fn send_until_answered(
     retry_timeout: Duration,
 ) -> CommandResult {
     const RETRY_DELAY: Duration = Duration::from_millis(80);
+    let mut late_attempts = FuturesUnordered::new();
     loop {
         let request = RegionRequest::ExecuteCommands(vec![command.clone()]);
         let response = simulation.submit_region_request(simulation.choose_node(), region, request);
-        if let Some(Ok(RegionResponse::Commands(mut results))) =
-            simulation.run_with_timeout(retry_timeout, response).await
+        let mut attempt = Box::pin(response.map(|response| match response {
+            Ok(RegionResponse::Commands(mut results)) => Some(results.remove(0)),
+            _ => None,
+        }));
+        match simulation
+            .run_with_timeout(retry_timeout, &mut attempt)
+            .await
         {
-            return results.remove(0);
+            Some(Some(result)) => return result,
+            Some(None) => {}
+            None => late_attempts.push(attempt),
         }
         simulation.sleep(RETRY_DELAY).await;
+        while let Some(Some(late_result)) = late_attempts.next().now_or_never() {
+            if let Some(result) = late_result {
+                return result;
+            }
+        }
     }
 }
 
