@@ -13,6 +13,21 @@ use crate::operator::{build_plan, build_snapshots, start_world};
 use crate::player::{REGION_0, mine_ore};
 use crate::release::operator::{read_balance, swap_nodes};
 
+/// The directive that follows a report then arrives when the next report is due, and repeats a finished change.
+#[test]
+fn creation_finishes_if_a_round_trip_exceeds_the_delay_of_reports() {
+    for delay_ms in (50..200).step_by(10) {
+        let mut cluster = TestCluster::new(5, |_| {});
+        for node in &mut cluster.nodes {
+            node.peer_delays = (0..5)
+                .map(|peer| (peer, Duration::from_millis(delay_ms)))
+                .collect();
+        }
+        let plan = build_plan(5, 10, 20.0);
+        cluster.create_world(&plan, &build_snapshots(&plan));
+    }
+}
+
 #[test]
 fn creates_a_balanced_world() {
     for node_count in [1, 3, 5] {

@@ -158,7 +158,9 @@ impl Replica {
     }
 
     pub fn set_target_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
-        (self.get_serving_leadership()?.reconfiguration).set_target_nodes(nodes);
+        let membership = self.consensus.membership.clone();
+        let leadership = self.get_serving_leadership()?;
+        (leadership.reconfiguration).set_target_nodes(nodes, &membership, &leadership.followers);
         Ok(())
     }
 

@@ -37,8 +37,23 @@ impl Reconfiguration {
         self.last_request = None;
     }
 
-    pub fn set_target_nodes(&mut self, nodes: &[NodeId]) {
-        self.target_nodes = nodes.to_vec();
+    /// A request for the present voters is complete at once. Otherwise a caller that repeats it until
+    /// the group is not reconfiguring could always find its own repetition pending.
+    pub fn set_target_nodes(
+        &mut self,
+        nodes: &[NodeId],
+        membership: &Membership,
+        followers: &Followers,
+    ) {
+        self.target_nodes.clear();
+        if self.is_pending(membership, followers)
+            || nodes.len() != membership.voters.len()
+            || !(membership.voters.iter()).all(|voter| nodes.contains(&voter.node))
+        {
+            self.target_nodes = nodes.to_vec();
+        } else {
+            *self = Self::default();
+        }
     }
 
     /// Whether the caller is about to hand over, which lets it log its deferred state first.
