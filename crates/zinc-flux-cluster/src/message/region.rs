@@ -243,7 +243,11 @@ impl AnyRegionRequest {
                 matches!(phase, RegionPhase::Stopped | RegionPhase::Sealed)
             }
             _ if matches!(phase, RegionPhase::Staged { .. }) => false,
-            Self::Peer(RegionPeerRequest::ListAccounts(_) | RegionPeerRequest::ReadOccupancy)
+            Self::Peer(
+                RegionPeerRequest::ListAccounts(_)
+                | RegionPeerRequest::ReadOccupancy
+                | RegionPeerRequest::ReadFrozenFeed(..),
+            )
             | Self::Public(RegionRequest::UpdateHistory(_)) => true,
             Self::Peer(
                 RegionPeerRequest::Deliver(_)

@@ -39,6 +39,8 @@ pub struct RegionStatus {
     pub account_count: u32,
     /// What the region retains for the archive.
     pub history: HistoryBacklog,
+    /// Whether the region retains commands on disk for the readers of its feed.
+    pub has_feed_overflow: bool,
     /// The highest ratio of escrow to its bound, over all outbound links and quantities.
     pub escrow_fraction: f32,
     /// Whether repeated physics failures have paused the region's ticks.

@@ -4,16 +4,17 @@
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
 mod batch;
+mod frozen_feeds;
 
 use std::collections::VecDeque;
 
 use zinc_flux_ledger::limits::MAX_INHERITED_HISTORY_BYTES;
 use zinc_flux_ledger::{
-    Account, AccountTrace, Cut, CutMarker, DecodeError, QuantityId, RegionId, RegionPhase,
-    RegionState,
+    Account, AccountTrace, Cut, CutMarker, DecodeError, QuantityId, RegionPhase, RegionState,
 };
 use zinc_flux_replication::GroupId;
 
+use self::frozen_feeds::answer_frozen_feed_read;
 use super::account_jobs::{PendingResponse, respond_with_accounts, respond_with_cut};
 use super::cell_reads::select_quantities;
 use super::retention::retain_feed;
@@ -23,8 +24,8 @@ use crate::cell_mirror::scans::scan_committed_cells;
 use crate::context::Context;
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{
-    AnyRegionRequest, CellSample, ChangeCursor, ChangeSet, ControlError, MAX_FEED_PAGE_ENTRY_COUNT,
-    RegionPeerRequest, RegionRequest, RegionResponse, RequestError, TraceRequest,
+    AnyRegionRequest, CellSample, ControlError, MAX_FEED_PAGE_ENTRY_COUNT, RegionPeerRequest,
+    RegionRequest, RegionResponse, RequestError, TraceRequest,
 };
 use crate::request::ReplyTo;
 
@@ -111,6 +112,9 @@ pub(super) fn answer_read(
             );
             return;
         }
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {
+            return answer_frozen_feed_read(context, state, reply_to, region, &request);
+        }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
             match check_merge_payload(state, term) {
                 Ok(()) => {
@@ -157,11 +161,6 @@ fn evaluate_read(
                 state.get_marker(),
             ));
         }
-        AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {
-            let heir = Some(state.get_id());
-            return read_frozen_feed(state, region, &request)
-                .ok_or(RequestError::RegionRemoved { region, heir });
-        }
         AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch)) => {
             return Ok(RegionResponse::Receipt(
                 state.build_delivery_receipt(&batch),
@@ -190,43 +189,6 @@ fn evaluate_read(
         }
         request => unreachable!("{request:?} is not a read"),
     })
-}
-
-/// Answers `request` for the removed `region`, unless its reader has every retained command.
-fn read_frozen_feed(
-    state: &RegionState,
-    region: RegionId,
-    request: &RegionRequest,
-) -> Option<RegionResponse> {
-    match *request {
-        RegionRequest::ReadFeed {
-            after_sequence,
-            max_count,
-        } => {
-            let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
-            let (page, _) = state.read_frozen_feed(region, after_sequence, max_count)?;
-            Some(RegionResponse::Feed(page))
-        }
-        RegionRequest::ReadChanges {
-            cursor: Some(cursor),
-            ..
-        } => {
-            let (commands, tick) =
-                state.read_frozen_feed(region, cursor.feed_sequence, usize::MAX)?;
-            Some(RegionResponse::Changes(Box::new(ChangeSet {
-                cursor: ChangeCursor {
-                    feed_sequence: commands.entries.last()?.sequence,
-                    ..cursor
-                },
-                tick,
-                is_snapshot: false,
-                cells: Vec::new(),
-                commands,
-                arrived_accounts: Vec::new(),
-            })))
-        }
-        _ => None,
-    }
 }
 
 fn check_merge_payload(state: &RegionState, term: u64) -> Result<(), RequestError> {

@@ -25,6 +25,7 @@ impl RegionStatus {
             command_count: state.get_command_count(),
             account_count: state.get_accounts().len() as u32,
             history: state.measure_history_backlog(),
+            has_feed_overflow: state.has_feed_overflow(),
             escrow_fraction: 0.0,
             is_paused: false,
             phase: state.get_phase(),

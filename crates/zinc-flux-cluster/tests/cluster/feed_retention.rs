@@ -15,7 +15,7 @@ use crate::player::{REGION_0, expect_variant};
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Executes 3 MiB of commands, which exceeds the feed.
-fn execute_burst(cluster: &mut TestCluster) {
+pub fn execute_burst(cluster: &mut TestCluster) {
     let put = Operation::Put {
         account: None,
         key: "save".to_owned(),

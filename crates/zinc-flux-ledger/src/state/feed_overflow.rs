@@ -111,6 +111,11 @@ impl RegionState {
             .is_none_or(|overflow| overflow.clock.get_age_ms() >= FEED_READER_RETENTION_MS / 2)
     }
 
+    /// Returns whether the feed has commands on disk, which an heir does not take.
+    pub fn has_feed_overflow(&self) -> bool {
+        (self.feed.overflow.as_ref()).is_some_and(|overflow| !overflow.log.is_empty())
+    }
+
     pub(crate) fn drop_feed_overflow(&mut self) {
         self.feed.overflow = None;
     }

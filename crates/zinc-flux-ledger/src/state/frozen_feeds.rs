@@ -1,6 +1,7 @@
 //! The feeds of removed regions, which their heir retains so that readers can finish them.
 //!
 //! Invariant: a frozen feed never changes, and is dropped whole, at the latest with its region's keys.
+//! It has only the commands in memory. The removed region's own replicas serve those on disk.
 
 use std::collections::VecDeque;
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::RegionState;
 use super::feed::Feed;
 use crate::limits::MAX_FROZEN_FEED_BYTES;
-use crate::{FeedPage, RegionId, SkippedRange};
+use crate::{FeedSelection, RegionId, SkippedRange};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct FrozenFeed {
@@ -57,19 +58,31 @@ impl RegionState {
             .retain(|frozen| tables.iter().any(|keys| keys.region == frozen.region));
     }
 
-    /// Like [`read_feed`](Self::read_feed), for the removed `region`. Also returns its last tick. The
-    /// result is `None` if no entry after `after_sequence` is retained.
-    pub fn read_frozen_feed(
+    /// Returns the region for which this one is sealed.
+    pub fn get_heir(&self) -> Option<RegionId> {
+        self.topology.removal.map(|removal| removal.heir)
+    }
+
+    /// Like [`select_feed`](Self::select_feed), for the removed `region`, which may be this one. Also returns
+    /// its last tick. The result is `None` if no entry after `after_sequence` is retained.
+    pub fn select_frozen_feed(
         &self,
         region: RegionId,
         after_sequence: u64,
         max_entry_count: usize,
-    ) -> Option<(FeedPage, u64)> {
-        let frozen =
-            (self.topology.frozen_feeds.0.iter()).rfind(|frozen| frozen.region == region)?;
-        let page =
-            (frozen.feed).select_page(after_sequence, max_entry_count, &frozen.skipped_ranges);
-        let page = page.try_into_page().ok()?;
-        (after_sequence < page.last_sequence).then_some((page, frozen.tick))
+    ) -> Option<(FeedSelection, u64)> {
+        let (feed, skipped_ranges, tick) = if region == self.id {
+            (&self.feed, &self.history.skipped_ranges, self.tick)
+        } else {
+            let frozen =
+                (self.topology.frozen_feeds.0.iter()).rfind(|frozen| frozen.region == region)?;
+            (&frozen.feed, &frozen.skipped_ranges, frozen.tick)
+        };
+        (after_sequence < feed.get_last_sequence()).then(|| {
+            (
+                feed.select_page(after_sequence, max_entry_count, skipped_ranges),
+                tick,
+            )
+        })
     }
 }

@@ -17,7 +17,9 @@ use super::service::ChangeRequest;
 use super::shard_attempts::{plan_attempt, plan_confirmation};
 use super::shards::{place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordinator};
+use super::topology::{
+    RemovalChecks, RemovedFeeds, RoundInput, TopologyCommand, TopologyCoordinator,
+};
 use crate::config::NodeRole;
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
@@ -73,6 +75,7 @@ pub(super) struct DirectoryLeader {
     next_creation_check_time: Duration,
     is_changing_registry: bool,
     is_deleting_regions: bool,
+    removed_feeds: RemovedFeeds,
 }
 
 impl DirectoryLeader {
@@ -107,6 +110,7 @@ impl DirectoryLeader {
             next_creation_check_time: Duration::ZERO,
             is_changing_registry: false,
             is_deleting_regions: false,
+            removed_feeds: RemovedFeeds::default(),
             topology: TopologyCoordinator::default(),
         }
     }
@@ -217,10 +221,9 @@ impl DirectoryLeader {
             input,
             self.audits.awaits_additions(),
         );
-        let removed_regions = state.view.removals.retained_regions.iter().copied();
-        let unused_regions = Vec::from_iter(
-            removed_regions.filter(|&region| !self.audits.needs_region(now, region)),
-        );
+        let mut unused_regions =
+            (self.removed_feeds).list_unused_regions(now, &state.view.removals, &self.observations);
+        unused_regions.retain(|&region| !self.audits.needs_region(now, region));
         if !unused_regions.is_empty() && !std::mem::replace(&mut self.is_deleting_regions, true) {
             commands.push(TopologyCommand::DeleteRegions(unused_regions));
         }

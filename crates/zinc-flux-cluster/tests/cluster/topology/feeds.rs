@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, RegionResponse, RequestError};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, RequestError};
 use zinc_flux_ledger::limits::KEY_RETENTION_MS;
 use zinc_flux_ledger::{FeedPage, RegionId};
 
 use super::{DUNGEON, add_dungeon, build_removal, build_source};
+use crate::feed_retention::execute_burst;
 use crate::harness::{ORE, TestCluster};
 use crate::player::{REGION_0, REGION_1, expect_variant};
 
@@ -64,7 +65,8 @@ fn readers_finish_the_feed_of_a_removed_region_at_its_heirs() {
         );
     }
     let state = cluster.take_backup().remove(0);
-    assert_eq!(state.read_frozen_feed(DUNGEON, 0, 100).unwrap().0, page);
+    let (selection, _) = state.select_frozen_feed(DUNGEON, 0, 100).unwrap();
+    assert_eq!(selection.read_page().unwrap(), page);
 
     for _ in 0..2 {
         cluster.execute_operation(REGION_0, build_source(ORE, 1));
@@ -73,4 +75,44 @@ fn readers_finish_the_feed_of_a_removed_region_at_its_heirs() {
     }
     cluster.execute_operation(REGION_0, build_source(ORE, 1));
     assert!(read_feed(&mut cluster, DUNGEON, 0).is_err());
+}
+
+#[test]
+fn reader_that_is_far_behind_finishes_the_feed_of_a_removed_region() {
+    let mut cluster = TestCluster::with_world(3, 2, 1.0);
+    assert!(
+        read_feed(&mut cluster, REGION_0, 0)
+            .unwrap()
+            .entries
+            .is_empty()
+    );
+    execute_burst(&mut cluster);
+    cluster.apply_change(build_removal(REGION_0, REGION_1));
+    cluster.run_for(Duration::from_secs(10));
+    let is_leader =
+        |&node: &u32| (cluster.get_core(node).get_replication()).is_leader(GroupId(REGION_0.0));
+    let leader = (0..3).find(is_leader).expect("the region has replicas");
+    cluster.kill_process(leader);
+    cluster.run_for(Duration::from_secs(40));
+    let mut sequences = Vec::new();
+    let error = loop {
+        match read_feed(
+            &mut cluster,
+            REGION_0,
+            sequences.last().copied().unwrap_or(0),
+        ) {
+            Ok(page) => sequences.extend(page.entries.iter().map(|entry| entry.sequence)),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(sequences, Vec::from_iter(1..=48), "{error}");
+    let (region, heir) = (REGION_0, Some(REGION_1));
+    assert_eq!(error, RequestError::RegionRemoved { region, heir });
+
+    cluster.start_node(leader);
+    cluster.wait_until(30, |cluster| {
+        (0..3).all(|node| cluster.get_core(node).get_region_state(REGION_0).is_none())
+    });
+    let page = read_feed(&mut cluster, REGION_0, 0).unwrap();
+    assert!((2..48).contains(&page.first_retained_sequence));
 }
