@@ -27,8 +27,8 @@ from typing import Any
 
 SMALL_REGION_COUNT = 3
 TIMEOUT_S = 900
-STEP_NAMES = ("audit", "backup", "write", "move", "kill", "wipe", "replace", "restart")
-STEP_NAMES += ("first_use", "remove", "fill")
+STEP_NAMES = ["audit", "backup", "write", "move", "kill", "wipe", "replace", "restart"]
+STEP_NAMES += ["first_use", "remove", "fill"]
 FILLER_BYTES = 60_000
 RECEIVED_METRIC = "blob_received_bytes_total"
 
@@ -80,13 +80,13 @@ def write_import(
 class Cluster:
     """Nodes that `zinc-flux up` has created. A restarted one is a child of this process."""
 
-    def __init__(self, arguments: argparse.Namespace, import_path: Path) -> None:
+    def __init__(self, arguments: argparse.Namespace, world_argument: str) -> None:
         self.arguments, self.directory = arguments, arguments.directory / "cluster"
         self.children: list[subprocess.Popen[bytes]] = []
         self.nodes: list[dict[str, Any]] = []
         self._hold_counts: dict[tuple[int, str], int] = {}
         options = [f"--nodes={arguments.nodes}", f"--http-port={arguments.http_port}"]
-        options += [f"--import={import_path}", f"--data-dir={self.directory}"]
+        options += [world_argument, f"--data-dir={self.directory}"]
         self.supervisor = self._spawn_process([arguments.binary, "up", *options])
 
     def _spawn_process(self, command: list[str]) -> subprocess.Popen[bytes]:
@@ -510,7 +510,7 @@ def main() -> None:
     write_import(
         import_path, arguments.region_count, account_count, arguments.state_bytes
     )
-    cluster = Cluster(arguments, import_path)
+    cluster = Cluster(arguments, f"--import={import_path}")
     try:
         print(
             f"import of {account_count} accounts in {measure_wait(cluster.is_started)}",

@@ -68,6 +68,7 @@ impl ClusterStatus {
         problems.extend(self.iter_audit_problems());
         problems.extend(self.iter_node_problems());
         problems.extend(self.iter_start_problems());
+        problems.extend(self.iter_damage_problems());
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
         problems.extend(self.find_host_problem());
@@ -181,6 +182,44 @@ impl ClusterStatus {
                 nodes: vec![node.id],
                 ..ClusterProblem::new(Severity::Warning, message)
             })
+        })
+    }
+
+    fn iter_damage_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut damaged_nodes = BTreeMap::<u32, BTreeSet<u32>>::new();
+        for node in &self.nodes {
+            for &region in &node.damaged_regions {
+                damaged_nodes.entry(region).or_default().insert(node.id);
+            }
+        }
+        let mut problems = BTreeMap::new();
+        for region in &self.regions {
+            let Some(nodes) = damaged_nodes.get(&region.id) else {
+                continue;
+            };
+            let is_intact = |id: &u32| {
+                !nodes.contains(id)
+                    && (self.nodes.iter()).any(|node| node.id == *id && node.is_live)
+            };
+            let (severity, message) = match region.group.replicas.iter().any(is_intact) {
+                true => (
+                    Severity::Warning,
+                    "a blob is damaged, and the replica is being repaired from its peers; replace the disk if that recurs",
+                ),
+                false => (
+                    Severity::Critical,
+                    "every running replica has a damaged blob, so some accounts may be unreadable; if that lasts, restore a backup, or run `zinc-flux salvage`, which names the accounts that it cannot read",
+                ),
+            };
+            let problem = (problems.entry(severity))
+                .or_insert_with(|| ClusterProblem::new(severity, message));
+            problem.regions.push(region.id);
+            problem.nodes.extend(nodes);
+        }
+        problems.into_values().map(|mut problem| {
+            problem.nodes.sort_unstable();
+            problem.nodes.dedup();
+            problem
         })
     }
 

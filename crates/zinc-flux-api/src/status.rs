@@ -149,6 +149,9 @@ pub struct NodeStatus {
     pub clock_offset_ms: i64,
     /// Why the node could not start again with its configuration and certificate files, or null.
     pub start_error: Option<String>,
+    /// Up to 256 regions whose replica on the node has a damaged blob that is not yet repaired.
+    #[serde(default)]
+    pub damaged_regions: Vec<u32>,
     /// The time until the node's certificate chain expires; negative after that.
     pub certificate_remaining_s: Option<i64>,
     /// Whether that time is below 14 days and below a fifth of the validity period.

@@ -89,6 +89,8 @@ pub enum FaultPath {
     TradesVerified,
     /// An idle account lost its decoded form.
     AccountEvicted,
+    /// A node asked a region to retain fewer commands.
+    RetentionLimited,
     /// A request waited for the state of an account on disk.
     AccountLoaded,
     /// An entry of an account that had been idle was compared with its acknowledged writes.

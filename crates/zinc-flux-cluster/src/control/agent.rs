@@ -29,6 +29,7 @@ use crate::message::{
 };
 use crate::registry::ShardHost;
 
+const MAX_REPORTED_DAMAGED_REGION_COUNT: usize = 256;
 /// The time between two reports when nothing changes.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The time from a change to its report, during which further changes accumulate.
@@ -330,6 +331,11 @@ impl Agent {
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             version: context.get_node_version(),
             start_error: self.config_status.start_error.clone(),
+            damaged_regions: (context.replication.iter_damaged_groups())
+                .filter(|&(group, _)| crate::message::is_region_group(group))
+                .map(|(group, _)| zinc_flux_ledger::RegionId(group.0))
+                .take(MAX_REPORTED_DAMAGED_REGION_COUNT)
+                .collect(),
             certificate_expiry: self
                 .config_status
                 .compute_certificate_expiry(context.now.unix),

@@ -97,6 +97,8 @@ impl StatusBuilder<'_> {
                 is_ready: report.is_some_and(|report| report.is_ready),
                 clock_offset_ms: report.map_or(0, |report| report.clock_offset_ms),
                 start_error: report.and_then(|report| report.start_error.clone()),
+                damaged_regions: report
+                    .map_or_else(Vec::new, |report| report.damaged_regions.clone()),
                 certificate_expiry: report.and_then(|report| report.certificate_expiry),
                 version: report.map(|report| report.version.clone()),
                 leader_count: load.region_count,

@@ -127,6 +127,8 @@ pub struct NodeReport {
     pub(crate) clock_offset_ms: i64,
     pub(crate) version: NodeVersion,
     pub(crate) start_error: Option<String>,
+    /// The first of the regions whose replica has a damaged blob.
+    pub(crate) damaged_regions: Vec<zinc_flux_ledger::RegionId>,
     pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.

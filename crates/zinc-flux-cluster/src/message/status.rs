@@ -100,6 +100,8 @@ pub struct NodeOverview {
     pub clock_offset_ms: i64,
     /// Why the node could not start again with its configuration and certificate files.
     pub start_error: Option<String>,
+    /// Up to 256 regions whose replica on the node has a damaged blob.
+    pub damaged_regions: Vec<RegionId>,
     /// When the node's certificate chain expires, if the node is live and has one.
     pub certificate_expiry: Option<CertificateExpiry>,
     /// The node's release and formats, if it is live.

@@ -10,6 +10,7 @@ mod cells;
 mod change_readers;
 mod commands;
 mod creation;
+mod damaged_blobs;
 mod failover;
 mod feed_retention;
 mod fleet;

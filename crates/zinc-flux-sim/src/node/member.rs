@@ -171,6 +171,7 @@ impl Member {
             (FaultPath::RejoinLagged, counters.lagging_rejoin_count),
             (FaultPath::BlobDownloaded, counters.received_blob_bytes),
             (FaultPath::AccountEvicted, metrics.evicted_account_count),
+            (FaultPath::RetentionLimited, metrics.retention_limit_count),
             (FaultPath::AccountLoaded, metrics.loaded_account_count),
             (FaultPath::LeaseResumed, metrics.resumed_lease_count),
             (FaultPath::LeaseRevoked, metrics.revoked_lease_count),

@@ -150,6 +150,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         is_ready: node.is_ready,
         clock_offset_ms: node.clock_offset_ms,
         start_error: node.start_error.clone(),
+        damaged_regions: node.damaged_regions.iter().map(|region| region.0).collect(),
         certificate_remaining_s: node.certificate_expiry.map(|expiry| expiry.remaining_s),
         is_certificate_expiring: node
             .certificate_expiry
