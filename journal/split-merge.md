@@ -59,7 +59,7 @@ A damaged source may hold a cell chunk that its target has received; that copy i
 | Deliveries from a source | They stay in its outbox, and `Seal` waits for them outside the pause |
 | Deliveries to a source | It applies them until it is sealed. Later ones go to the heir, which has its receipts |
 | Forwarding records, the registry | Each evacuation leaves a record, and `Inherit` reports them. With one heir, the locator and the scan do not change |
-| Region state, tick number, rate | In `Activate`. A merge takes the highest tick and rate, and renames equal keys as `inherit_state` does |
+| Region state, tick number, rate | In `Activate`, with the [wake rates](waking.md). A merge takes the highest tick and rate, and renames equal keys as `inherit_state` does |
 | History | `carry_sent` and `carry_arrived`, in Lamport order. Targets record from their staging, and the heir keeps the source's unarchived entries |
 | Keys and feeds | The source answers until `Inherit`, and then the heir, from frozen tables. The plan is frozen with the keys. Targets start new feeds |
 | Leases | `Evacuate` recalls the source's. A target has the local writer until it is active, so no host handles `Cells` or `Activate`, and the validator refuses both |
@@ -114,14 +114,6 @@ The pause grows with the accounts' state, and 100 ms holds only up to about 4 Mi
 A region at 20 Hz has ticks of 50 ms, so one change makes six parts, after about 3 s. They need over three free cores. `choose_nodes` and the host assigner give each part its share of the source's cost until it is measured.
 In the planet, an account with a `cell` entry is a walker whose collisions cost real time, and the cut divides the rows by walker count. The dashboard draws regions from their origins.
 
-## Waking
-
-This part is independent. `WakeRates { occupied, neighboring, empty }` is logged per region, from world files, `region set-rate` or a tick. A region is occupied while it holds an account, unless the host
-overrides that with `set_occupied`, as it must for offline players. Frames gain an occupied flag, and a change of it sends one at once. An operator's fixed rate wins.
-
-The writer raises the rate **in the record of the arrival**, and makes that record urgent; today it may wait 100 ms for a shared sync. `Timetable::set_tick_rate` schedules a faster region for the next frame, as it does a new
-one. One commit and one frame are about 20 ms. A rate falls after 10 s without its cause. Targets copy their first source's rates.
-
 ## Rejected
 
 | Option | Counterexample |
@@ -168,7 +160,7 @@ fn Kernel::plan_split(&self, state: &Self::State, tick: &Tick, part_count: u8) -
 | A, ledger | The seams; `leader/evacuation.rs`, new `state/{assembly,cell_chunks}.rs` and `state/dispatch/accounts.rs`, `state/{parcel,snapshot}.rs`; cluster `region/state_gate.rs`; then `salvage/` | A property test keeps every cell and pair, with an audit and a new leader after each record |
 | B, directory | `control/directory/{topology/,audit.rs,host_assigner.rs}`, `control/salvage/plan.rs`; then new `directory/load_policy.rs` | Cluster tests crash each leader in each phase, and the pause is measured, by minute 35 |
 | C, requests | New cluster `request/replacement.rs`, `region/writes.rs`, ledger `state/frozen_keys.rs`; HTTP, OpenAPI, the command line, the clients' types, C and C# | A retry before, during and after the change takes effect once |
-| D, hosts | Waking; origins in the planet and in export files; `plan_split`, walkers, the dashboard | The first tick takes under 50 ms, and the crowd is back at 60 Hz within 10 s |
+| D, hosts | Origins in the planet and in export files; `plan_split`, walkers, the dashboard | The crowd is back at 60 Hz within 10 s |
 | E, proof | Link steps under a lease (`region/lease/`, ledger `validation/`); sim `tasks/topology.rs`, `tools/promise_check/*/topology.py`, a fuzz target for plans, the manual | Random splits and merges pass under every fault, with a backup requested in each phase |
 
 With four engineers, B takes the simulator and C the promise check. If time runs short, drop in this order: subscriptions that follow (they end with `successors`), link steps under a lease (remote neighbors then miss

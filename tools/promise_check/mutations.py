@@ -197,6 +197,10 @@ def cross_closed_border(history: History) -> None:
     find_event(history, "crossing", is_open=False).update(status=200, body={})
 
 
+def sleep_while_occupied(history: History) -> None:
+    find_event(history, "wake")["body"]["tick_hz"] = 0.1
+
+
 def lose_inherited_unit(history: History) -> None:
     find_event(history, "inheritance", status=200)["initial_balance"] += 1
 
@@ -252,6 +256,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "trade_atomicity": [show_half_of_trade],
     "closed_borders": [cross_closed_border],
     "inheritance": [lose_inherited_unit, inherit_cells_twice, inherit_into_another_cell],
+    "wake_rates": [sleep_while_occupied],
     "backup_contents": [restore_stale_backup],
     "exactly_once": [lose_command, execute_command_twice],
     "command_order": [reorder_commands],

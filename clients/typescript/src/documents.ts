@@ -111,6 +111,7 @@ interface RegionJson {
   state: string;
   leader: number | null;
   tick_hz: number;
+  wake?: { level: RegionStatus["wakeLevel"] };
   tick: number;
   is_overloaded: boolean;
   neighbors: number[];
@@ -122,6 +123,7 @@ export function parseRegions(json: { regions: RegionJson[] }): RegionStatus[] {
     state: region.state,
     leader: region.leader ?? undefined,
     tickHz: region.tick_hz,
+    wakeLevel: region.wake?.level,
     tick: region.tick,
     isOverloaded: region.is_overloaded,
     neighbors: region.neighbors,

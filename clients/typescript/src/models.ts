@@ -101,6 +101,8 @@ export interface RegionStatus {
   readonly state: string;
   readonly leader: number | undefined;
   readonly tickHz: number;
+  /** Which rate applies, if the region has wake rates. */
+  readonly wakeLevel: "occupied" | "neighboring" | "empty" | undefined;
   readonly tick: number;
   readonly isOverloaded: boolean;
   readonly neighbors: readonly number[];

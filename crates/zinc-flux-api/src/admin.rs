@@ -71,6 +71,9 @@ pub struct MoveProgress {
 pub struct TickRateRequest {
     /// Ticks per second.
     pub tick_hz: f64,
+    /// The rates to which occupancy raises `tick_hz`. Without them, the rate is fixed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wake: Option<crate::WakeRates>,
 }
 
 /// The options of a recovery.

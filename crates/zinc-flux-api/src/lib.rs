@@ -22,6 +22,7 @@ mod subscription;
 mod topology;
 mod trade;
 mod upgrade;
+mod waking;
 
 pub use admin::*;
 pub use archive_status::*;
@@ -40,4 +41,5 @@ pub use subscription::*;
 pub use topology::*;
 pub use trade::*;
 pub use upgrade::*;
+pub use waking::*;
 pub use zinc_flux_ledger::CommandKey;

@@ -256,6 +256,9 @@ pub struct RegionStatus {
     pub group: GroupStatus,
     /// The nominal tick rate.
     pub tick_hz: f64,
+    /// What determines `tick_hz`, if the region has wake rates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wake: Option<crate::WakeStatus>,
     /// The measured tick rate, divided by the node's `clock_rate`. It is null until the leader has
     /// run the region for 2 s and five periods.
     pub achieved_tick_hz: Option<f64>,

@@ -93,6 +93,9 @@ pub struct NewRegion {
     pub cell_count: u32,
     /// Ticks per second.
     pub tick_hz: f64,
+    /// The rates to which occupancy raises `tick_hz`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wake: Option<crate::WakeRates>,
     /// By quantity name, the value of every cell. A missing quantity is zero.
     #[serde(default, deserialize_with = "maps_duplicate_key_is_error::deserialize")]
     pub cells: BTreeMap<String, Vec<Amount>>,

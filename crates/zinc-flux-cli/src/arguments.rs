@@ -565,13 +565,15 @@ pub enum RegionCommand {
         /// The region's ID
         region: u32,
     },
-    /// Change a region's tick rate
+    /// Give a region a fixed tick rate, or rates that follow its occupancy
     SetRate {
         /// The region's ID
         region: u32,
-        /// Ticks per second
+        /// Ticks per second; with --occupied, while the region and its neighbors are empty
         #[arg(value_parser = parse_tick_rate)]
         tick_hz: TickRate,
+        #[command(flatten)]
+        wake: WakeArguments,
     },
     /// Let a region tick again after repeated physics failures paused it
     Resume {

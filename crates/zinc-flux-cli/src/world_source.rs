@@ -131,23 +131,26 @@ impl WorldSource {
     }
 
     pub fn build_region(&self, region: RegionId) -> Result<RegionState> {
-        let describe_absence = || format!("region {region} is not in the input");
-        let (definition, contents) = match &self.contents {
+        match &self.contents {
             Contents::Generated(world) => {
                 let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                world
-                    .generate_region(region, unix_time)
-                    .with_context(describe_absence)?
+                let (definition, contents) = (world.generate_region(region, unix_time))
+                    .with_context(|| format!("region {region} is not in the input"))?;
+                let mut state = RegionState::new(&definition, contents)
+                    .with_context(|| format!("region {region}"))?;
+                if let Some(rates) = world.get_wake_rates() {
+                    state.import_wake_rates(rates);
+                }
+                Ok(state)
             }
-            Contents::Imported(world) => return world.build_region(region),
+            Contents::Imported(world) => world.build_region(region),
             Contents::Restored(backup) => {
                 let mut state = backup.decode_state(region)?;
                 state.reset_for_restore();
                 state.restore_topology(&backup.topology);
-                return Ok(state);
+                Ok(state)
             }
-        };
-        RegionState::new(&definition, contents).with_context(|| format!("region {region}"))
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use zinc_flux_api::{
     CheckpointMode, CheckpointModeRequest, CommandKey, CreationProgress, MoveProgress, MoveRequest,
     NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress, RecoveryReport,
     RecoveryRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest,
-    WorldPlan,
+    WakeRates, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -128,11 +128,30 @@ impl Client {
             .await
     }
 
-    /// Changes the tick rate of `region`.
+    /// Gives `region` a fixed tick rate, and removes any wake rates.
     pub async fn set_tick_rate(&self, region: u32, tick_hz: f64) -> Result<(), ClientError> {
+        self.put_rates(region, tick_hz, None).await
+    }
+
+    /// Makes `region` tick at `empty_hz`, and faster while one of `rates` applies.
+    pub async fn set_wake_rates(
+        &self,
+        region: u32,
+        empty_hz: f64,
+        rates: WakeRates,
+    ) -> Result<(), ClientError> {
+        self.put_rates(region, empty_hz, Some(rates)).await
+    }
+
+    async fn put_rates(
+        &self,
+        region: u32,
+        tick_hz: f64,
+        wake: Option<WakeRates>,
+    ) -> Result<(), ClientError> {
         let request = ApiRequest::for_region(Method::PUT, region, "tick-rate").with_new_key();
         self.transport
-            .fetch_bytes(request.with_json(&TickRateRequest { tick_hz }))
+            .fetch_bytes(request.with_json(&TickRateRequest { tick_hz, wake }))
             .await
             .map(drop)
     }

@@ -510,6 +510,22 @@ typedef struct ZfSendSummary {
   bool is_throttled;
 } ZfSendSummary;
 
+// A region's wake rates and level. Without wake rates, every field but `empty_hz` is 0.
+typedef struct ZfWakeView {
+  // The rate while the region holds an account.
+  double occupied_hz;
+  // The rate while a neighbor is occupied, or 0.
+  double neighboring_hz;
+  // The rate that `zf_tick_set_rate` changes.
+  double empty_hz;
+  // The seconds without an arrival or a command after which accounts do not occupy it, or 0.
+  uint32_t idle_timeout_s;
+  // Whether the region is at the level `occupied`.
+  bool is_occupied;
+  // Whether it is at the level `neighboring`.
+  bool is_neighboring;
+} ZfWakeView;
+
 // A conserved quantity of a new world.
 typedef struct ZfQuantity {
   // The unique name, such as "ore".
@@ -969,7 +985,7 @@ ZfStatus zf_tick_apply_rewindable_sinks(struct ZfTick *tick,
 // Call it in every tick.
 ZfStatus zf_tick_publish_halo(struct ZfTick *tick, uint16_t quantity);
 
-// Changes the region's tick rate, from the next tick on.
+// Changes the region's tick rate, from the next tick on. With wake rates, it is the empty rate.
 ZfStatus zf_tick_set_rate(struct ZfTick *tick, double tick_hz);
 
 // Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
@@ -977,6 +993,20 @@ ZfStatus zf_tick_set_link_bound(struct ZfTick *tick,
                                 uint16_t link,
                                 uint16_t quantity,
                                 uint64_t bound);
+
+// Raises the region's rate to `occupied_hz` while it holds an account, and to `neighboring_hz` while a
+// neighbor is occupied. Its accounts count only for `idle_timeout_s` after an arrival or a command.
+// 0 omits either of the last two, and 0 in all three removes the wake rates.
+ZfStatus zf_tick_set_wake_rates(struct ZfTick *tick,
+                                double occupied_hz,
+                                double neighboring_hz,
+                                uint32_t idle_timeout_s);
+
+// Makes a region with wake rates occupied for at least 10 s more, with or without accounts.
+ZfStatus zf_tick_keep_awake(struct ZfTick *tick);
+
+// Describes the region's wake rates and level.
+ZfStatus zf_tick_get_wake_state(const struct ZfTick *tick, struct ZfWakeView *view);
 
 // Creates `world`, and blocks until it runs or `timeout_ms` passes. The same call resumes an
 // interrupted creation. Call it only on an operator's request: a host that calls it on every start

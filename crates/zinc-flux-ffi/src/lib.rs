@@ -27,6 +27,7 @@ pub mod tick;
 pub mod tick_reads;
 pub mod tick_writes;
 pub mod trade;
+pub mod waking;
 pub mod world;
 
 /// The ABI version of this header. It increases with every incompatible change.

@@ -279,7 +279,7 @@ pub extern "C" fn zf_tick_publish_halo(tick: Option<&mut ZfTick>, quantity: u16)
     write_tick(tick, |tick, _| Ok(tick.publish_halo(QuantityId(quantity))?))
 }
 
-/// Changes the region's tick rate, from the next tick on.
+/// Changes the region's tick rate, from the next tick on. With wake rates, it is the empty rate.
 #[unsafe(no_mangle)]
 pub extern "C" fn zf_tick_set_rate(tick: Option<&mut ZfTick>, tick_hz: f64) -> ZfStatus {
     write_tick(tick, |tick, _| {

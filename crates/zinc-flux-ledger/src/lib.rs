@@ -41,6 +41,7 @@ mod state_entry;
 mod tick;
 mod trade;
 mod validation;
+mod waking;
 pub mod world;
 
 pub use account_history::{
@@ -82,3 +83,4 @@ pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};
 pub use trade::*;
 pub use validation::{ForwardedValues, RecordValidator, ValidatedRecord, ValidationError};
+pub use waking::{WakeLevel, WakeRates, WakeState};

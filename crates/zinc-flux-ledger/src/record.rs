@@ -269,6 +269,8 @@ pub(crate) enum Event {
     RetainFeed,
     /// Lowers the limit of the keys, results and feed to this many bytes each.
     LimitRetention(u32),
+    /// With wake rates, it also sets the tick rate to that of the level.
+    SetWakeState(Option<crate::WakeState>),
 }
 
 impl<'a> Entry<'a> {

@@ -193,7 +193,7 @@ impl Physics {
                 .collect(),
             climate: parameters.has_climate.then(|| Climate::new(positions)),
             scheduled_rate: parameters
-                .infer_scheduled_rate(tick.get_region_id(), tick.get_tick_rate())
+                .infer_scheduled_rate(tick.get_region_id(), tick.get_empty_rate())
                 .filter(|_| !tick.is_tick_rate_overridden()),
             parameters,
         })

@@ -7,7 +7,9 @@ use zinc_flux::world::{
     BorderIndex, CellLayout, DEFAULT_ESCROW_BOUND, GridLayout, Topology, WorldDefinition,
     WorldError,
 };
-use zinc_flux::{CheckpointMode, QuantityDefinition, RegionContents, RegionDefinition, RegionId};
+use zinc_flux::{
+    CheckpointMode, QuantityDefinition, RegionContents, RegionDefinition, RegionId, WakeRates,
+};
 
 use crate::parameters::{BaseRates, FastZone, PlanetParameters, list_planet_quantities};
 use crate::physics::build_initial_columns;
@@ -37,6 +39,7 @@ struct WorldFile {
     name: String,
     grid: GridTable,
     ticks: BaseRates,
+    wake: Option<WakeRates>,
     planet: Option<PlanetTable>,
     #[serde(default)]
     quantities: Vec<QuantityTable>,
@@ -169,6 +172,8 @@ pub struct World {
     #[serde(skip)]
     border_index: BorderIndex,
     planet: Option<PlanetParameters>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    wake_rates: Option<WakeRates>,
     /// The value of every cell, for each quantity that follows the planet's.
     initial_cell_values: Vec<u64>,
 }
@@ -216,6 +221,7 @@ impl World {
             border_index: definition.index_borders(),
             definition,
             planet,
+            wake_rates: file.wake,
             initial_cell_values,
         })
     }
@@ -223,6 +229,11 @@ impl World {
     /// Returns the world's definition. Its tick rates disregard fast zones.
     pub fn get_definition(&self) -> &WorldDefinition {
         &self.definition
+    }
+
+    /// Returns the wake rates of every region.
+    pub fn get_wake_rates(&self) -> Option<WakeRates> {
+        self.wake_rates
     }
 
     /// Generates `region` with its tick rate at `unix_time`, or returns `None` for an unknown ID.

@@ -109,6 +109,8 @@ pub enum FaultPath {
     SalvageAdjusted,
     /// An added region was removed into its heir.
     RegionRemoved,
+    /// Wake rates changed the tick rate of an added region.
+    WakeLevelChanged,
     /// A fault delayed a change of the topology beyond its first request.
     TopologyChangeDelayed,
     /// An heir answered a command that its removed region had not executed.

@@ -9,6 +9,7 @@
  *   blocked_cause: string | null, remedy: "wait" | "recover" | "salvage" | null}} Group
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
  *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
+ *   wake?: {level: "occupied" | "neighboring" | "empty"},
  *   command_overload?: {queueing_delay_ms: number},
  *   host?: string, host_name?: string, lacks_host?: boolean,
  *   neighbors: number[], account_count: number, escrow_fraction: number,

@@ -35,10 +35,12 @@ export function formatTickRate({
   is_overloaded,
   lacks_host,
   state,
+  wake,
 }) {
   if (lacks_host) return `0 of ${hz} Hz`;
   const isBehind = is_overloaded || state === "paused";
-  return isBehind ? `${formatNumber(achievedHz ?? 0, 2)} of ${hz} Hz` : `${hz} Hz`;
+  const rate = isBehind ? `${formatNumber(achievedHz ?? 0, 2)} of ${hz} Hz` : `${hz} Hz`;
+  return wake ? `${rate}, ${wake.level}` : rate;
 }
 
 /**

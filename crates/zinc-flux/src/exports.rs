@@ -15,7 +15,7 @@ pub use zinc_flux_ledger::world::CellDestination;
 pub use zinc_flux_ledger::{
     AccountId, CheckpointMode, CommandKey, InvalidTickRate, LinkDefinition, LinkId, OfferId,
     ParseIdError, QuantityDefinition, QuantityId, RegionContents, RegionDefinition, RegionId,
-    TickRate, WorldId,
+    TickRate, WakeLevel, WakeRates, WakeState, WorldId,
 };
 // Ticks and the state of a region.
 pub use zinc_flux_ledger::{

@@ -15,6 +15,9 @@ def check_topology(history: History, commands: list[Command], gold: str, report:
     for event in history.select_events("removal_without_destination"):
         is_refused = event["status"] == 409 and "no destination" in event["body"].get("detail", "")
         report.check_condition("inheritance", is_refused, event)
+    for event in history.select_events("wake"):
+        rate = (event["body"]["tick_hz"], event["body"].get("wake", {}).get("level"))
+        report.check_condition("wake_rates", rate == (event["expected_hz"], "occupied"), event)
     credit_counts = Counter(
         command.operations[0]["to"].get("account")
         for command in commands

@@ -9,6 +9,7 @@ from .session import Response, generate_key, retry_request, wait_until
 
 CELL_AMOUNT = 5
 INITIAL_BALANCE = 1000
+OCCUPIED_HZ = 90
 
 
 class TopologyClient(AccountClient):
@@ -37,21 +38,38 @@ class TopologyClient(AccountClient):
         )
         self._carry_account(account, region)
         time.sleep(self._rng.uniform(0, 1))
+        if self._session.has_format_4:
+            self._record_rate(region)
         self._remove_region(region, account, self._choose_region())
 
     def _add_region(self, region: int, account: str, neighbors: list[int]) -> None:
         gold = self._workload.gold
-        definition = {
+        definition: JsonObject = {
             "id": region,
             "cell_count": 2,
             "tick_hz": self._rng.choice((0.1, 1, 60)),
             "cells": {gold: ["0", str(CELL_AMOUNT)]},
             "accounts": [{"id": account, "balances": {gold: str(INITIAL_BALANCE)}}],
         }
+        if self._session.has_format_4:
+            definition["wake"] = {"occupied_hz": OCCUPIED_HZ}
         borders = [{"regions": [peer, region], "cell_pairs": [[9, 0]]} for peer in neighbors]
         self._change_topology(
             {"add": {"reason": "promise_check", "regions": [definition], "borders": borders}}
         )
+
+    def _record_rate(self, region: int) -> None:
+        """Records the status of the occupied `region`, once it shows a tick after the carry."""
+        tick = self._get_json(f"/v1/regions/{region}/cells")["tick"]
+        statuses: list[JsonObject] = []
+
+        def has_later_status() -> bool:
+            regions = self._get_json("/v1/regions")["regions"]
+            statuses[:] = [status for status in regions if status["id"] == region]
+            return any(status["tick"] > tick for status in statuses)
+
+        wait_until(has_later_status, f"a tick of the occupied region {region}")
+        self._session.history.append_event("wake", expected_hz=OCCUPIED_HZ, body=statuses[0])
 
     def _remove_region(self, region: int, account: str, heir: int) -> None:
         """Credits `account` one unit at a time until the removal stops that, and repeats each."""

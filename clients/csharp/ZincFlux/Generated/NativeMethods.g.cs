@@ -211,6 +211,15 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_tick_set_link_bound(nint tick, ushort link, ushort quantity, ulong bound);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_set_wake_rates(nint tick, double occupiedHz, double neighboringHz, uint idleTimeoutS);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_keep_awake(nint tick);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_get_wake_state(nint tick, WakeView* view);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_node_create_world(nint node, ZfWorld* world, uint timeoutMs);
 
     [DllImport(LibraryName, ExactSpelling = true)]

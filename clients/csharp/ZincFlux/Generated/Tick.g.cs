@@ -493,7 +493,7 @@ unsafe partial struct Tick
         return NativeMethods.zf_tick_publish_halo(lease.Pointer, quantity);
     }
 
-    /// <summary>Changes the region's tick rate, from the next tick on.</summary>
+    /// <summary>Changes the region's tick rate, from the next tick on. With wake rates, it is the empty rate.</summary>
     public void SetRate(double tickHz)
     {
         TrySetRate(tickHz).ThrowIfFailed();
@@ -517,5 +517,50 @@ unsafe partial struct Tick
     {
         using var lease = _handle.Acquire();
         return NativeMethods.zf_tick_set_link_bound(lease.Pointer, link, quantity, bound);
+    }
+
+    /// <summary>Raises the region's rate to <c>occupied_hz</c> while it holds an account, and to <c>neighboring_hz</c> while a
+    /// neighbor is occupied. Its accounts count only for <c>idle_timeout_s</c> after an arrival or a command.
+    /// 0 omits either of the last two, and 0 in all three removes the wake rates.</summary>
+    public void SetWakeRates(double occupiedHz, double neighboringHz, uint idleTimeoutS)
+    {
+        TrySetWakeRates(occupiedHz, neighboringHz, idleTimeoutS).ThrowIfFailed();
+    }
+
+    /// <summary>Like <see cref="SetWakeRates"/>, but returns the status instead of throwing it.</summary>
+    public Status TrySetWakeRates(double occupiedHz, double neighboringHz, uint idleTimeoutS)
+    {
+        using var lease = _handle.Acquire();
+        return NativeMethods.zf_tick_set_wake_rates(lease.Pointer, occupiedHz, neighboringHz, idleTimeoutS);
+    }
+
+    /// <summary>Makes a region with wake rates occupied for at least 10 s more, with or without accounts.</summary>
+    public void KeepAwake()
+    {
+        TryKeepAwake().ThrowIfFailed();
+    }
+
+    /// <summary>Like <see cref="KeepAwake"/>, but returns the status instead of throwing it.</summary>
+    public Status TryKeepAwake()
+    {
+        using var lease = _handle.Acquire();
+        return NativeMethods.zf_tick_keep_awake(lease.Pointer);
+    }
+
+    /// <summary>Describes the region's wake rates and level.</summary>
+    public WakeView GetWakeState()
+    {
+        TryGetWakeState(out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetWakeState"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetWakeState(out WakeView view)
+    {
+        using var lease = _handle.Acquire();
+        WakeView output;
+        Status status = NativeMethods.zf_tick_get_wake_state(lease.Pointer, &output);
+        view = status == Status.Ok ? output : default!;
+        return status;
     }
 }

@@ -154,3 +154,20 @@ public readonly partial record struct SendSummary
     /// <summary>Whether the escrow bound reduced the amounts.</summary>
     public bool IsThrottled { get; init; }
 }
+
+/// <summary>A region's wake rates and level. Without wake rates, every field but <c>empty_hz</c> is 0.</summary>
+public readonly partial record struct WakeView
+{
+    /// <summary>The rate while the region holds an account.</summary>
+    public double OccupiedHz { get; init; }
+    /// <summary>The rate while a neighbor is occupied, or 0.</summary>
+    public double NeighboringHz { get; init; }
+    /// <summary>The rate that <c>zf_tick_set_rate</c> changes.</summary>
+    public double EmptyHz { get; init; }
+    /// <summary>The seconds without an arrival or a command after which accounts do not occupy it, or 0.</summary>
+    public uint IdleTimeoutS { get; init; }
+    /// <summary>Whether the region is at the level <c>occupied</c>.</summary>
+    public bool IsOccupied { get; init; }
+    /// <summary>Whether it is at the level <c>neighboring</c>.</summary>
+    public bool IsNeighboring { get; init; }
+}

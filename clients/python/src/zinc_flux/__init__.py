@@ -29,6 +29,8 @@ from .models import (
     ReceivedOffer,
     Region,
     StateEntry,
+    WakeRates,
+    WakeStatus,
 )
 from .operations import (
     AcceptOffer,
@@ -112,6 +114,8 @@ __all__ = [
     "Transfer",
     "UnavailableError",
     "UpgradeStatus",
+    "WakeRates",
+    "WakeStatus",
     "ZincFluxError",
     "generate_command_key",
 ]

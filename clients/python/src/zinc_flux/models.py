@@ -137,6 +137,25 @@ class CommandOverload(BaseModel):
     heaviest_callers: list[CallerLoad]
 
 
+class WakeRates(BaseModel):
+    """The rates to which a region rises while it holds an account, or a neighbor does.
+
+    With `idle_timeout_s`, accounts count only for that long after an arrival or a command.
+    """
+
+    occupied_hz: float
+    neighboring_hz: float | None = None
+    idle_timeout_s: int | None = None
+
+
+class WakeStatus(BaseModel):
+    """The rates of a region that wakes. `level` is `occupied`, `neighboring` or `empty`."""
+
+    level: str
+    empty_hz: float
+    rates: WakeRates
+
+
 class Region(BaseModel):
     """The state of one region. It may lag. Without a `leader`, its figures are outdated or zero."""
 
@@ -155,6 +174,7 @@ class Region(BaseModel):
     host: str | None = None
     standby_host: str | None = None
     lacks_host: bool = False
+    wake: WakeStatus | None = None
 
 
 class Host(BaseModel):

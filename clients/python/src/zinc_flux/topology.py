@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 
 from pydantic import BaseModel
 
+from .models import WakeRates
+
 
 class TopologyRegion(BaseModel):
     """One region. `closed_neighbors` are those of `neighbors` whose border is closed."""
@@ -55,6 +57,7 @@ class NewRegion:
     cells: Mapping[str, Sequence[int]] = field(default_factory=dict)
     accounts: Sequence[NewAccount] = ()
     state: Mapping[str, bytes] = field(default_factory=dict)
+    wake: WakeRates | None = None
 
 
 @dataclass(frozen=True)
@@ -74,7 +77,7 @@ def encode_region(region: NewRegion) -> dict[str, object]:
         "cells": {name: [f"{value:d}" for value in row] for name, row in region.cells.items()},
         "accounts": [_encode_account(account) for account in region.accounts],
         "state": _encode_state(region.state),
-    }
+    } | ({"wake": region.wake.model_dump()} if region.wake else {})
 
 
 def _encode_account(account: NewAccount) -> dict[str, object]:

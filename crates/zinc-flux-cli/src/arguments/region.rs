@@ -1,8 +1,12 @@
 //! Arguments of the `region` commands. Doc comments in this file are the text of `--help`.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use clap::Args;
+use zinc_flux::TickRate;
+
+use super::parse_tick_rate;
 
 #[derive(Args)]
 #[group(multiple = false)]
@@ -17,4 +21,17 @@ pub struct DestinationArguments {
     /// Add cell i to cell i modulo the heir's cell count, wherever that lies
     #[arg(long)]
     pub modulo: bool,
+}
+
+#[derive(Args)]
+pub struct WakeArguments {
+    /// Ticks per second while the region holds an account
+    #[arg(long, value_name = "HZ", value_parser = parse_tick_rate)]
+    pub occupied: Option<TickRate>,
+    /// Ticks per second while a neighbor is occupied
+    #[arg(long, value_name = "HZ", value_parser = parse_tick_rate, requires = "occupied")]
+    pub neighboring: Option<TickRate>,
+    /// Count the accounts as offline after this many seconds without an arrival or a command
+    #[arg(long, value_name = "SECONDS", requires = "occupied")]
+    pub idle_timeout_s: Option<NonZeroU32>,
 }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use zinc_flux::{TickRate, WakeRates};
 use zinc_flux_client::Client;
 
 use super::repair::recover_group;
 use super::status::{format_achieved_rate, format_percent};
 use super::topology::{add_regions, remove_region};
-use crate::arguments::{Connected, RegionCommand};
+use crate::arguments::{Connected, RegionCommand, WakeArguments};
 use crate::connection::ProgressTimer;
 use crate::output::{format_list, print_line, print_table, start_progress_bar};
 
@@ -36,16 +37,40 @@ pub async fn run_region_command(
             client.move_region(region, &[]).await?;
             print_line(format!("Region {region} is placed automatically."))
         }
-        RegionCommand::SetRate { region, tick_hz } => {
-            client.set_tick_rate(region, tick_hz.get_hz()).await?;
-            print_line(format!("Region {region} ticks at {tick_hz}."))
-        }
+        RegionCommand::SetRate {
+            region,
+            tick_hz,
+            wake,
+        } => set_rates(&client, region, tick_hz, wake).await,
         RegionCommand::Resume { region } => {
             client.resume_region(region).await?;
             print_line(format!("Region {region} may tick."))
         }
         RegionCommand::Recover(arguments) => recover_group(&client, arguments).await,
     }
+}
+
+async fn set_rates(
+    client: &Client,
+    region: u32,
+    tick_rate: TickRate,
+    wake: WakeArguments,
+) -> Result<()> {
+    let Some(occupied) = wake.occupied else {
+        client.set_tick_rate(region, tick_rate.get_hz()).await?;
+        return print_line(format!("Region {region} ticks at {tick_rate}."));
+    };
+    let rates = WakeRates {
+        occupied,
+        neighboring: wake.neighboring,
+        idle_timeout_s: wake.idle_timeout_s,
+    };
+    client
+        .set_wake_rates(region, tick_rate.get_hz(), rates.into())
+        .await?;
+    print_line(format!(
+        "Region {region} ticks at {tick_rate}, and wakes to {occupied}."
+    ))
 }
 
 async fn print_regions(client: &Client) -> Result<()> {

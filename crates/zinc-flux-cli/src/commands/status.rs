@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use zinc_flux_api::{
     ClusterProblem, ClusterStatus, GroupState, NodeState, NodeStatus, RegionStatus, Severity,
+    WakeLevel,
 };
 use zinc_flux_client::NodeReachability;
 
@@ -72,11 +73,13 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
         .as_ref()
         .map(describe_archive)
         .unwrap_or_default();
+    let wake_line = describe_wake_levels(&status.regions);
     let directory = &status.directory;
     print_line(format!(
         "World:       \"{}\", ID {}{creation_notice}\n\
          Quantities:  {}\n\
          Regions:     {} ({})\n\
+         {wake_line}\
          Directory:   leader {}, replicas {}\n\
          Version:     release {}, format {}\n\
          {zone_line}\
@@ -116,6 +119,24 @@ fn summarize_rates(regions: &[RegionStatus]) -> String {
         .iter()
         .map(|(label, count)| format!("{count} {label}"));
     parts.collect::<Vec<_>>().join(", ")
+}
+
+/// Counts the regions at each wake level, if any has wake rates.
+fn describe_wake_levels(regions: &[RegionStatus]) -> String {
+    let levels = Vec::from_iter(regions.iter().filter_map(|region| Some(region.wake?.level)));
+    if levels.is_empty() {
+        return String::new();
+    }
+    let counts = [
+        WakeLevel::Occupied,
+        WakeLevel::Neighboring,
+        WakeLevel::Empty,
+    ]
+    .map(|level| {
+        let count = levels.iter().filter(|&&other| other == level).count();
+        format!("{count} {}", level.as_str())
+    });
+    format!("Wake levels: {}\n", counts.join(", "))
 }
 
 fn describe_archive(archive: &zinc_flux_api::ArchiveStatus) -> String {

@@ -46,6 +46,7 @@ pub fn read_addition(
             id: id.0,
             cell_count: definition.regions[index].cell_count,
             tick_hz: definition.regions[index].tick_rate.get_hz(),
+            wake: builder.world.wake_rates.get(id).map(|&rates| rates.into()),
             cells: columns
                 .map(|(quantity, values)| {
                     (

@@ -149,7 +149,8 @@ impl RecordWriter<'_> {
         self.write_record(Record::Region(RegionRecord {
             id: region,
             cell_count: state.get_cell_count(),
-            tick_hz: state.get_tick_rate(),
+            tick_hz: state.get_empty_rate(),
+            wake: state.get_wake_state().map(|state| state.rates),
             is_tick_rate_overridden: state.is_tick_rate_overridden().then_some(true),
             cells,
         }))?;

@@ -179,6 +179,7 @@ impl WorldBuilder {
             cell_count,
             tick_hz,
             is_tick_rate_overridden,
+            wake,
             cells,
         } = record;
         let next_id = RegionId(self.world.regions.len() as u32);
@@ -210,6 +211,7 @@ impl WorldBuilder {
             cell_count,
             tick_rate: tick_hz,
         });
+        self.world.wake_rates.extend(wake.map(|rates| (id, rates)));
         if is_tick_rate_overridden == Some(true) {
             self.world.overridden_regions.insert(id);
         }

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use serde_with::base64::Base64;
 use serde_with::{As, rust::maps_duplicate_key_is_error, skip_serializing_none};
 use zinc_flux::world::{GridLayout, RegionSet};
-use zinc_flux::{CheckpointMode, NoticeKind, RegionId, TickRate};
+use zinc_flux::{CheckpointMode, NoticeKind, RegionId, TickRate, WakeRates};
 
 /// A non-negative integer, written as a JSON number or a decimal string. It is parsed from its
 /// text, so that no value passes through floating point.
@@ -108,6 +108,7 @@ pub struct RegionRecord {
     pub tick_hz: TickRate,
     /// Whether an operator has set `tick_hz`, and no tick has changed it since.
     pub is_tick_rate_overridden: Option<bool>,
+    pub wake: Option<WakeRates>,
     #[serde(default, with = "maps_duplicate_key_is_error")]
     pub cells: BTreeMap<String, Vec<Integer>>,
 }

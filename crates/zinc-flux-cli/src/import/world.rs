@@ -26,6 +26,7 @@ pub struct ImportedWorld {
     pub exported_from: Option<String>,
     /// The regions whose tick rate an operator has set.
     pub(super) overridden_regions: RegionSet,
+    pub(super) wake_rates: BTreeMap<RegionId, zinc_flux::WakeRates>,
     pub(super) closed_borders: Vec<[RegionId; 2]>,
     /// The bounds that differ from the quantity's, by sender and receiver.
     pub(super) link_bounds: BTreeMap<[RegionId; 2], BTreeMap<QuantityId, u64>>,
@@ -135,6 +136,9 @@ impl ImportedWorld {
         }
         for message in self.messages.get(&region).into_iter().flatten() {
             state.import_message(message.clone());
+        }
+        if let Some(&rates) = self.wake_rates.get(&region) {
+            state.import_wake_rates(rates);
         }
         if self.overridden_regions.contains(region) {
             state.import_tick_rate_override();

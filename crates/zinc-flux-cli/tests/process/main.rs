@@ -22,3 +22,4 @@ mod remote_hosts;
 mod salvage;
 mod topology;
 mod upgrade;
+mod waking;

@@ -89,7 +89,9 @@ impl Request {
             ) => Self::Control(ControlRequest::Keyed(create_key(), request.into())),
             Self::Region(
                 region,
-                request @ (RegionRequest::SetTickRate(_) | RegionRequest::ResumeTicks),
+                request @ (RegionRequest::SetTickRate(_)
+                | RegionRequest::SetWakeRates { .. }
+                | RegionRequest::ResumeTicks),
             ) => Self::Region(region, RegionRequest::Keyed(create_key(), request.into())),
             _ => self,
         }

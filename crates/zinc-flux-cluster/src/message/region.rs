@@ -90,7 +90,7 @@ pub enum RegionRequest {
     },
     /// Returns `Status`.
     GetStatus,
-    /// Changes the tick rate. Returns `Committed`.
+    /// Sets a fixed tick rate, and removes any wake rates. Returns `Committed`.
     SetTickRate(TickRate),
     /// Lets a region tick again after repeated physics failures paused it. Returns `Committed`.
     ResumeTicks,
@@ -112,7 +112,7 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
-    /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats.
+    /// Executes `SetTickRate`, `SetWakeRates` or `ResumeTicks` at most once per key, which a retry repeats.
     /// The key is retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
     /// Returns `Reads`, for the first reads: at least one, and fewer than all if they are many or
@@ -135,6 +135,13 @@ pub enum RegionRequest {
         /// `None` selects all.
         quantities: Option<Vec<QuantityId>>,
         hashes: Bytes,
+    },
+    /// Makes the tick rate follow the region's occupancy. Returns `Committed`.
+    SetWakeRates {
+        /// The rate while none of `rates` applies.
+        empty_rate: TickRate,
+        /// The rates above it.
+        rates: zinc_flux_ledger::WakeRates,
     },
 }
 

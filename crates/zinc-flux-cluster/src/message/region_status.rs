@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, FrequentCheckpoint, HistoryBacklog, QuantityId, Refusal, RegionId, RegionPhase,
-    TickRate,
+    TickRate, WakeState,
 };
 
 use super::HostId;
@@ -23,6 +23,8 @@ pub struct RegionStatus {
     pub tick: u64,
     /// The committed tick rate.
     pub tick_rate: TickRate,
+    /// The committed wake rates and level, if the region has wake rates.
+    pub wake_state: Option<Box<WakeState>>,
     /// The smoothed duration of one tick on the leader.
     pub tick_cost: Duration,
     /// The number of quantities in the region's registry.

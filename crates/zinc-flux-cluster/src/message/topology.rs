@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_RECENT_REMOVAL_COUNT;
 use zinc_flux_ledger::world::{CellDestination, RegionSet};
-use zinc_flux_ledger::{AccountId, RegionContents, RegionId, TickRate};
+use zinc_flux_ledger::{AccountId, RegionContents, RegionId, TickRate, WakeRates};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 /// The size of one encoded [`TopologyChange`]. The directory stores it until it is complete.
@@ -47,6 +47,10 @@ pub struct NewRegion {
     pub cell_count: u32,
     /// The initial tick rate.
     pub tick_rate: TickRate,
+    /// The rates to which occupancy raises `tick_rate`.
+    // Format 3 lacks them, so a change stores them separately.
+    #[serde(skip)]
+    pub wake_rates: Option<WakeRates>,
     /// The initial cells, accounts and application state.
     pub contents: RegionContents,
 }

@@ -1,24 +1,43 @@
 //! The encoding of a [`TopologyChange`] in messages, and in the directory's log and snapshots.
 //!
 //! Invariant: a removal that was stored before format 4 decodes with [`CellDestination::Modulo`], and
-//! encodes as before, so the checksum of its key still matches.
+//! encodes as before, so the checksum of its key still matches. So does an addition without wake rates.
 
 use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::CellDestination;
+use zinc_flux_ledger::{RegionId, WakeRates};
 
 use super::topology::{NewBorder, NewRegion, TopologyChange};
 
 #[derive(Serialize, Deserialize)]
 enum EncodedChange<'a> {
-    Add(Cow<'a, [NewRegion]>, Cow<'a, [NewBorder]>, Cow<'a, str>),
+    Add(EncodedAddition<'a>),
     RemoveRegionModulo(RegionId, RegionId),
     CloseBorder([RegionId; 2]),
     OpenBorder([RegionId; 2]),
     RemoveBorder([RegionId; 2]),
     RemoveRegion(RegionId, RegionId, CellDestination),
+    /// With the wake rates of each region.
+    AddWithWakeRates(EncodedAddition<'a>, Vec<Option<WakeRates>>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedAddition<'a>(Cow<'a, [NewRegion]>, Cow<'a, [NewBorder]>, Cow<'a, str>);
+
+impl EncodedAddition<'_> {
+    fn into_change(self, wake_rates: Vec<Option<WakeRates>>) -> TopologyChange {
+        let mut regions = self.0.into_owned();
+        for (region, rates) in regions.iter_mut().zip(wake_rates) {
+            region.wake_rates = rates;
+        }
+        TopologyChange::Add {
+            regions,
+            borders: self.1.into_owned(),
+            reason: self.2.into_owned(),
+        }
+    }
 }
 
 impl Serialize for TopologyChange {
@@ -28,7 +47,14 @@ impl Serialize for TopologyChange {
                 regions,
                 borders,
                 reason,
-            } => EncodedChange::Add(regions.into(), borders.into(), reason.into()),
+            } => {
+                let addition = EncodedAddition(regions.into(), borders.into(), reason.into());
+                let wake_rates = Vec::from_iter(regions.iter().map(|region| region.wake_rates));
+                match wake_rates.iter().any(Option::is_some) {
+                    true => EncodedChange::AddWithWakeRates(addition, wake_rates),
+                    false => EncodedChange::Add(addition),
+                }
+            }
             Self::RemoveRegion {
                 region,
                 heir,
@@ -48,11 +74,8 @@ impl Serialize for TopologyChange {
 impl<'de> Deserialize<'de> for TopologyChange {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match EncodedChange::deserialize(deserializer)? {
-            EncodedChange::Add(regions, borders, reason) => Self::Add {
-                regions: regions.into_owned(),
-                borders: borders.into_owned(),
-                reason: reason.into_owned(),
-            },
+            EncodedChange::Add(addition) => addition.into_change(Vec::new()),
+            EncodedChange::AddWithWakeRates(addition, rates) => addition.into_change(rates),
             EncodedChange::RemoveRegionModulo(region, heir) => Self::RemoveRegion {
                 region,
                 heir,

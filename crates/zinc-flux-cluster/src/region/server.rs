@@ -267,6 +267,7 @@ impl RegionServer {
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::ScanLiveCells { .. }
                 | RegionRequest::SetTickRate(_)
+                | RegionRequest::SetWakeRates { .. }
                 | RegionRequest::ResumeTicks
                 | RegionRequest::UpdateHistory(_)
                 | RegionRequest::Keyed(..),

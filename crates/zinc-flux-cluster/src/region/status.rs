@@ -17,6 +17,7 @@ impl RegionStatus {
             is_leader: false,
             tick: state.get_tick(),
             tick_rate: state.get_tick_rate(),
+            wake_state: state.get_wake_state().map(Box::new),
             tick_cost: Duration::ZERO,
             quantity_count: state.get_quantities().len() as u16,
             checkpoint_mode_revision: state.get_checkpoint_mode_revision(),

@@ -113,6 +113,7 @@ impl RegionWriter {
             self.writes.receipts.log_receipts(&mut leader);
             leader.collect_input(context.get_inbox());
         }
+        leader.raise_wake_level(context.get_inbox(), now);
         if leader.get_phase() != RegionPhase::Active {
             self.leader = Some(leader);
             return Err(TickError::NotLeader { region });
@@ -272,6 +273,7 @@ impl RegionWriter {
             if std::mem::take(&mut self.writes.has_closed_links) {
                 leader.drain_closed_links(context.get_inbox());
             }
+            leader.raise_wake_level(context.get_inbox(), now);
             let record_bytes = leader.get_open_record_bytes();
             if is_pipeline_full(context.get_uncommitted_records(), record_bytes) {
                 return;

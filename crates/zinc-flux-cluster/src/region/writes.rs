@@ -218,6 +218,7 @@ fn execute_write(
             return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }
         Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
+            leader.record_activity();
             let results = leader.execute_batch(&commands, unix_time_ms, is_resent);
             return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }
@@ -279,6 +280,9 @@ fn execute_keyed_change(
         RegionRequest::SetTickRate(tick_rate) => {
             leader.store_request_key(key, &Some(tick_rate), unix_time_ms)
         }
+        RegionRequest::SetWakeRates { empty_rate, rates } => {
+            leader.store_request_key(key, &(Some(empty_rate), rates), unix_time_ms)
+        }
         RegionRequest::ResumeTicks => {
             leader.store_request_key(key, &None::<TickRate>, unix_time_ms)
         }
@@ -296,8 +300,12 @@ fn execute_keyed_change(
         // The error is not stored, so another copy of the request may still be executed.
         _ => ControlError::Unavailable(error.to_string()),
     })?;
-    if is_new && let RegionRequest::SetTickRate(tick_rate) = *change {
-        leader.set_tick_rate(tick_rate);
+    match *change {
+        RegionRequest::SetTickRate(tick_rate) if is_new => leader.set_tick_rate(tick_rate),
+        RegionRequest::SetWakeRates { empty_rate, rates } if is_new => {
+            leader.set_wake_rates(empty_rate, rates)
+        }
+        _ => {}
     }
     Ok(())
 }

@@ -48,7 +48,9 @@ fn is_repeatable(request: &Request) -> bool {
     match request {
         Request::Region(_, request) => !matches!(
             request,
-            RegionRequest::SetTickRate(_) | RegionRequest::ResumeTicks
+            RegionRequest::SetTickRate(_)
+                | RegionRequest::SetWakeRates { .. }
+                | RegionRequest::ResumeTicks
         ),
         Request::Control(request) => matches!(
             request,

@@ -44,6 +44,7 @@ pub fn build_region(id: RegionId) -> NewRegion {
         id,
         cell_count: CELL_COUNT,
         tick_rate: TickRate::from_hz(60.0).unwrap(),
+        wake_rates: None,
         contents: RegionContents {
             columns,
             ..Default::default()

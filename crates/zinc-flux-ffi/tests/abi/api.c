@@ -211,6 +211,20 @@ static void test_border(const ZfNode* node) {
   CHECK_OK(zf_tick_set_rate(tick, 2.5));
   CHECK_OK(zf_tick_commit(tick, NULL));
   CHECK(wait_for_event(node, ZF_EVENT_KIND_TICK_RATE_CHANGED).tick_hz == 2.5);
+
+  tick = begin_tick(node, 1);
+  CHECK_FAILURE(zf_tick_set_wake_rates(tick, 0, 10, 0), INVALID_ARGUMENT, "tick_hz 0");
+  CHECK_OK(zf_tick_set_wake_rates(tick, 30, 10, 60));
+  CHECK_OK(zf_tick_keep_awake(tick));
+  CHECK_OK(zf_tick_commit(tick, NULL));
+  CHECK(wait_for_event(node, ZF_EVENT_KIND_TICK_RATE_CHANGED).tick_hz == 30);
+  tick = begin_tick(node, 1);
+  ZfWakeView wake;
+  CHECK_OK(zf_tick_get_wake_state(tick, &wake));
+  CHECK(wake.is_occupied && wake.neighboring_hz == 10 && wake.empty_hz == 2.5);
+  CHECK_OK(zf_tick_set_wake_rates(tick, 0, 0, 0));
+  CHECK_OK(zf_tick_commit(tick, NULL));
+  CHECK(wait_for_event(node, ZF_EVENT_KIND_TICK_RATE_CHANGED).tick_hz == 2.5);
 }
 
 static ZfReply* execute_command(const ZfNode* node, const ZfCommand* command) {

@@ -28,6 +28,7 @@ const HALTS_FLAG: u8 = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkInput {
     marker: CutMarker,
+    has_occupied_neighbor: bool,
     /// Empty unless a neighbor has sent quantities that the region has not committed.
     registry: Vec<(QuantityDefinition, u64)>,
     /// The index, the flags and the parts of each link that has input.
@@ -57,6 +58,7 @@ pub enum InputError {
 pub(super) struct DrainedInput {
     pub has_later_frame: bool,
     marker_epoch: u64,
+    has_occupied_neighbor: Option<bool>,
 }
 
 impl LinkExchange {
@@ -68,6 +70,11 @@ impl LinkExchange {
     /// Returns whether that input may be such that it must not wait for the host's next tick.
     pub fn has_undrained_urgent_input(&self) -> bool {
         self.drained.has_later_frame && self.inbox.may_have_urgent_input
+    }
+
+    /// Returns whether that input may wake the region. It must not wait either, but may cause no record.
+    pub fn has_undrained_occupancy(&self) -> bool {
+        self.inbox.has_occupied_neighbor && self.drained.has_occupied_neighbor != Some(true)
     }
 
     /// Removes the received input for a remote host, and adds its marker and registry to `values`.
@@ -90,11 +97,17 @@ impl LinkExchange {
             drained.marker_epoch = marker.epoch;
             values.add_marker(marker);
         }
-        (has_new_marker || !links.is_empty() || !registry.is_empty()).then(|| LinkInput {
-            marker,
-            registry,
-            links: links.into(),
-        })
+        let has_occupied_neighbor = inbox.has_occupied_neighbor;
+        let has_new_occupancy = drained.has_occupied_neighbor.replace(has_occupied_neighbor)
+            != Some(has_occupied_neighbor);
+        (has_new_marker || has_new_occupancy || !links.is_empty() || !registry.is_empty()).then(
+            || LinkInput {
+                marker,
+                has_occupied_neighbor,
+                registry,
+                links: links.into(),
+            },
+        )
     }
 
     /// Requests full frames, so that later input needs no base beyond the committed `state`. Call it
@@ -117,6 +130,7 @@ impl LinkInbox {
     /// Adds the `input` that a storage node has drained.
     pub fn merge_input(&mut self, input: LinkInput) -> Result<(), InputError> {
         self.may_have_urgent_input = true;
+        self.has_occupied_neighbor = input.has_occupied_neighbor;
         if input.marker.epoch > self.marker.epoch {
             self.marker = input.marker;
         }

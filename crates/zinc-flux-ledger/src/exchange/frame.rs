@@ -13,6 +13,10 @@ pub(super) struct Frame<'a> {
     pub requests_full_frame: bool,
     /// The sender's timer expired, and it expects a frame in return.
     pub requests_reply: bool,
+    /// Whether the sender is at the wake level `Occupied`.
+    pub is_occupied: bool,
+    /// The latest `is_occupied` that the sender has received, as its acknowledgement.
+    pub is_peer_occupied: bool,
     pub tick_period_us: u64,
     /// The time until the sender's next tick, if it is predictable.
     pub next_tick_us: Option<u64>,
@@ -42,6 +46,8 @@ pub(super) struct Frame<'a> {
 const RETAINS_STATE_FLAG: u8 = 1;
 const REQUESTS_FULL_FRAME_FLAG: u8 = 2;
 const REQUESTS_REPLY_FLAG: u8 = 4;
+const OCCUPIED_FLAG: u8 = 8;
+const PEER_OCCUPIED_FLAG: u8 = 16;
 
 #[inline(always)]
 pub(super) fn write_section(section: &[u8], output: &mut Vec<u8>) {
@@ -70,6 +76,8 @@ impl<'a> Frame<'a> {
         let frame = Self {
             requests_full_frame: flags & REQUESTS_FULL_FRAME_FLAG != 0,
             requests_reply: flags & REQUESTS_REPLY_FLAG != 0,
+            is_occupied: flags & OCCUPIED_FLAG != 0,
+            is_peer_occupied: flags & PEER_OCCUPIED_FLAG != 0,
             acknowledged_totals: read_section(reader)?,
             lanes: read_section(reader)?,
             parcels: read_section(reader)?,
@@ -96,7 +104,9 @@ impl<'a> Frame<'a> {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let flags = (u8::from(self.marker.retains_state) * RETAINS_STATE_FLAG)
             | (u8::from(self.requests_full_frame) * REQUESTS_FULL_FRAME_FLAG)
-            | (u8::from(self.requests_reply) * REQUESTS_REPLY_FLAG);
+            | (u8::from(self.requests_reply) * REQUESTS_REPLY_FLAG)
+            | (u8::from(self.is_occupied) * OCCUPIED_FLAG)
+            | (u8::from(self.is_peer_occupied) * PEER_OCCUPIED_FLAG);
         output.extend([FORMAT_VERSION, flags]);
         for section in [
             self.acknowledged_totals,

@@ -20,6 +20,8 @@ pub struct LinkInbox {
     pub(crate) spare_output: Vec<u8>,
     /// Whether there may be urgent input. While it is false, the leader is not examined.
     pub(crate) may_have_urgent_input: bool,
+    /// Whether the latest frame of any neighbor says that it is occupied.
+    pub(crate) has_occupied_neighbor: bool,
 }
 
 impl LinkInbox {
@@ -31,6 +33,7 @@ impl LinkInbox {
             peer_registry: Vec::new(),
             spare_output: Vec::new(),
             may_have_urgent_input: false,
+            has_occupied_neighbor: false,
         }
     }
 

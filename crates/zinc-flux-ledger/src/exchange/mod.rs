@@ -70,6 +70,7 @@ pub struct LinkExchange {
     committed_tick: u64,
     committed_marker: CutMarker,
     tick_rate: TickRate,
+    is_occupied: bool,
     schedule: TickSchedule,
     last_tick_time: Option<Duration>,
     /// The output of each sealed tick, which waits for it to commit.
@@ -111,6 +112,7 @@ impl LinkExchange {
             committed_tick: state.tick,
             committed_marker: state.marker,
             tick_rate: state.tick_rate,
+            is_occupied: state.is_occupied(),
             schedule: TickSchedule {
                 period: config.get_tick_period(state.tick_rate),
                 next_tick_time: None,
@@ -256,6 +258,12 @@ impl LinkExchange {
                 .iter_mut()
                 .for_each(|session| session.is_reply_due = true);
         }
+        if state.is_occupied() != self.is_occupied {
+            self.is_occupied = state.is_occupied();
+            for session in &mut self.inbox.links {
+                (session.is_reply_due, session.is_occupancy_unacknowledged) = (true, true);
+            }
+        }
         self.follow_committed_ticks(state.tick);
         for (session, link) in self.inbox.links.iter_mut().zip(&state.links) {
             session.follow_committed_link(link);
@@ -275,6 +283,14 @@ impl LinkExchange {
         self.inbox.links = state.links.iter().map(take_session).collect();
         self.peers = state.list_neighbors().collect();
         (self.link_version, self.poll_cursor) = (state.topology.link_version, 0);
+        self.update_occupied_neighbors();
+    }
+
+    fn update_occupied_neighbors(&mut self) {
+        let has_occupied_neighbor =
+            (self.inbox.links.iter()).any(|session| session.is_peer_occupied);
+        self.drained.has_later_frame |= has_occupied_neighbor != self.inbox.has_occupied_neighbor;
+        self.inbox.has_occupied_neighbor = has_occupied_neighbor;
     }
 
     fn follow_committed_ticks(&mut self, last_tick: u64) {

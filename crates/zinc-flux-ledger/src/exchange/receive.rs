@@ -106,6 +106,7 @@ impl LinkExchange {
         }
         session.handle_header(now, &frame);
         let (previous_progress, previous_probe_time) = (session.get_progress(), session.probe_time);
+        let has_new_occupancy = session.handle_occupancy(&frame, self.is_occupied);
         if has_new_acknowledgement {
             session.handle_acknowledgement(&frame);
         }
@@ -137,6 +138,9 @@ impl LinkExchange {
             self.idle_until = None;
         }
         let sequence = session.received.sequence;
+        if has_new_occupancy {
+            self.update_occupied_neighbors();
+        }
         Ok(FrameReceipt {
             link: LinkId(index as u16),
             new_sequence: (sequence > held_sequence).then_some(sequence),
@@ -203,12 +207,13 @@ fn read_registry<'a>(
 
 impl LinkSession {
     /// Returns the values whose change restarts the probe timer.
-    fn get_progress(&self) -> (u64, u64, bool, bool) {
+    fn get_progress(&self) -> (u64, u64, bool, bool, bool) {
         (
             self.acknowledgement.sequence,
             self.delivered_sequence,
             self.needs_full_frame,
             self.is_probing,
+            self.is_occupancy_unacknowledged,
         )
     }
 
@@ -255,6 +260,19 @@ impl LinkSession {
         if frame.log_index == self.peer_log_index && !frame.halo.is_empty() {
             frame.halo.clone_into(&mut self.inbound_halo);
         }
+    }
+
+    /// Follows `handle_header`, in a region that `is_occupied` or not. Returns whether the peer's
+    /// occupancy has changed.
+    fn handle_occupancy(&mut self, frame: &Frame, is_occupied: bool) -> bool {
+        if frame.log_index != self.peer_log_index {
+            return false;
+        }
+        self.is_occupancy_unacknowledged = frame.is_peer_occupied != is_occupied;
+        let has_changed = frame.is_occupied != self.is_peer_occupied;
+        self.is_peer_occupied = frame.is_occupied;
+        self.is_reply_due |= has_changed;
+        has_changed
     }
 
     /// The leader checks the totals when it logs them.

@@ -99,6 +99,9 @@ pub(crate) struct LinkSession {
     /// Whether a frame must be transmitted at once, regardless of rate matching.
     pub(super) is_reply_due: bool,
     pub(super) is_halo_due: bool,
+    pub(super) is_peer_occupied: bool,
+    /// Whether the peer has yet to acknowledge that this region is, or is not, occupied.
+    pub(super) is_occupancy_unacknowledged: bool,
 }
 
 impl LinkSession {

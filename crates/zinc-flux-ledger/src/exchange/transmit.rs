@@ -145,6 +145,8 @@ impl LinkExchange {
             marker: self.committed_marker,
             requests_full_frame: session.needs_full_frame,
             requests_reply: is_probe,
+            is_occupied: self.is_occupied,
+            is_peer_occupied: session.is_peer_occupied,
             tick_period_us: self.schedule.period.as_micros() as u64,
             next_tick_us: next_tick_delay.map(|delay| delay.as_micros() as u64),
             sequence: committed.sent_sequence,
@@ -248,6 +250,7 @@ impl LinkSession {
 
     fn is_awaiting_answer(&self) -> bool {
         self.needs_full_frame
+            || self.is_occupancy_unacknowledged
             || (self.acknowledgement.sequence < self.transmitted_sequence
                 && !self.committed.is_outbound_halted)
     }
@@ -261,14 +264,17 @@ impl LinkSession {
         let acknowledgement_delay = own_period.max(self.peer_schedule.period);
         let is_delivered = self.delivered_sequence >= self.transmitted_sequence;
         let has_undelivered_parcel = self.committed.last_parcel_sequence > self.delivered_sequence;
-        let (delay, is_answer_expected) =
-            if self.needs_full_frame || self.is_probing || has_undelivered_parcel {
-                (Duration::ZERO, true)
-            } else if is_delivered || acknowledgement_delay <= MAX_UNCONFIRMED_DELAY {
-                (acknowledgement_delay, true)
-            } else {
-                (Duration::ZERO, false)
-            };
+        let (delay, is_answer_expected) = if self.needs_full_frame
+            || self.is_probing
+            || self.is_occupancy_unacknowledged
+            || has_undelivered_parcel
+        {
+            (Duration::ZERO, true)
+        } else if is_delivered || acknowledgement_delay <= MAX_UNCONFIRMED_DELAY {
+            (acknowledgement_delay, true)
+        } else {
+            (Duration::ZERO, false)
+        };
         let probe_time = now + delay + PROBE_INTERVAL;
         if self.probe_time.is_none_or(|time| probe_time < time) {
             (self.probe_time, self.is_answer_expected) = (Some(probe_time), is_answer_expected);

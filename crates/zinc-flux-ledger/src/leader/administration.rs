@@ -10,7 +10,7 @@ use crate::record::Event;
 use crate::state::NumberSkip;
 use crate::{
     CutMarker, Direction, HaltCause, HistoryContext, LinkId, QuantityDefinition, QuantityId,
-    TickRate, WriteError,
+    WriteError,
 };
 
 fn check_bound(bound: u64) -> Result<(), WriteError> {
@@ -32,22 +32,6 @@ impl RegionLeader {
             });
         }
         self.history_id = self.logged.choose_history_id(context);
-    }
-
-    /// Changes the tick rate between ticks, which then find it overridden.
-    pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        self.log_tick_rate(tick_rate, true);
-    }
-
-    /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
-    pub(crate) fn log_tick_rate(&mut self, tick_rate: TickRate, is_overridden: bool) {
-        if is_overridden != self.logged.is_tick_rate_overridden {
-            self.append_event(&Event::SetTickRateOverridden(is_overridden));
-        }
-        if tick_rate != self.logged.tick_rate {
-            self.append_event(&Event::SetTickRate(tick_rate));
-            self.checkpoint_fields();
-        }
     }
 
     /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.

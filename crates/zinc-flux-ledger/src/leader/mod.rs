@@ -16,6 +16,7 @@ mod inbound;
 mod key_clock;
 mod messages;
 mod open_record;
+mod rates;
 mod state_loads;
 mod tick_searches;
 mod topology;
@@ -110,6 +111,7 @@ pub struct RegionLeader {
     command_buffers: commands::CommandBuffers,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,
+    wake_tracker: rates::WakeTracker,
 }
 
 impl RegionLeader {
@@ -162,6 +164,7 @@ impl RegionLeader {
             history_id: state.deliveries.get_history_id(),
             command_buffers: Default::default(),
             clock: None,
+            wake_tracker: rates::WakeTracker::new(state),
         }
     }
 

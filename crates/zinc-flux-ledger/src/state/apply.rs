@@ -330,6 +330,7 @@ impl RegionState {
             }
             Event::SetReportedRecoveryCount(count) => self.reported_recovery_count = count,
             Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
+            Event::SetWakeState(state) => self.set_wake_state(state),
             Event::SetTickRateOverridden(is_overridden) => {
                 self.is_tick_rate_overridden = is_overridden
             }

@@ -39,6 +39,7 @@ mod occupancy;
 mod offers;
 mod paging;
 mod parcel;
+mod rates;
 mod reasons;
 mod receipts;
 mod replay;
@@ -123,6 +124,7 @@ pub struct RegionState {
     pub(crate) tick_rate: TickRate,
     /// Whether a request, and not a tick, has set `tick_rate` last.
     pub(crate) is_tick_rate_overridden: bool,
+    wake_state: Option<Box<crate::WakeState>>,
     pub(crate) marker: CutMarker,
     lease: Option<Lease>,
     pub(crate) fields: LoggedFields,

@@ -49,6 +49,7 @@ enum Section {
     AccountHistory(StoredHistory),
     FeedOverflow(StoredOverflow),
     RetentionLimit(u32),
+    WakeState(crate::WakeState),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -126,6 +127,7 @@ impl RegionState {
             tick_rate: definition.tick_rate,
             is_tick_rate_overridden: false,
             marker: CutMarker::default(),
+            wake_state: None,
             lease: None,
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
@@ -322,6 +324,9 @@ impl RegionState {
         if let Some(max_bytes) = self.keys.limit_bytes {
             write_value(&Section::RetentionLimit(max_bytes), &mut sections);
         }
+        if let Some(state) = self.get_wake_state() {
+            write_value(&Section::WakeState(state), &mut sections);
+        }
         if let Some(lease) = self.lease {
             write_value(&Section::Lease(lease), &mut sections);
         }
@@ -394,6 +399,7 @@ impl RegionState {
             default_bounds: read_format_3_value(&mut reader)?,
             is_tick_rate_overridden: read_format_3_value(&mut reader)?,
             checkpoint_mode_revision: Some(0),
+            wake_state: None,
             lease: None,
             fields: LoggedFields::default(),
             cuts: Default::default(),
@@ -418,6 +424,7 @@ impl RegionState {
                     state.checkpoint_mode_revision = revision
                 }
                 Section::RetentionLimit(max_bytes) => state.keys.limit_bytes = Some(max_bytes),
+                Section::WakeState(wake_state) => state.set_wake_state(Some(wake_state)),
                 Section::Lease(lease) => state.lease = Some(lease),
                 Section::AccountHistory(history) => {
                     state.account_history = AccountHistory::from_stored(history, &mut blobs)?
@@ -473,6 +480,7 @@ impl RegionState {
             tick: _,
             tick_rate: _,
             is_tick_rate_overridden: _,
+            wake_state: _,
             fields: _,
             links: _,
             held_messages: _,

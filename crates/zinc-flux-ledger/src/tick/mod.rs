@@ -6,6 +6,7 @@
 mod buffers;
 mod cells;
 mod output;
+mod rates;
 mod reads;
 mod send;
 
@@ -21,7 +22,7 @@ use crate::leader::Savepoint;
 use crate::record::write_tick;
 use crate::{
     Command, CommandError, CommandReply, DeferrableRecord, LinkExchange, LinkId, LinkInbox,
-    QuantityId, RegionLeader, TickRate, WriteError,
+    QuantityId, RegionLeader, WriteError,
 };
 
 /// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
@@ -33,8 +34,7 @@ pub struct OpenTick<Tail: ?Sized = [()]> {
     start_time: Duration,
     savepoint: Savepoint,
     buffers: Box<TickBuffers>,
-    /// The rate from the next tick on, if this tick sets one. It is logged once, however often the tick changes it.
-    tick_rate: Option<TickRate>,
+    rate_changes: rates::RateChanges,
     /// Set during each write, so that it stays set if the write panics.
     is_writing: bool,
     _tail: Tail,
@@ -75,7 +75,7 @@ impl OpenTick {
         }
         leader.record.exempt_entries();
         Box::new(OpenTick {
-            tick_rate: None,
+            rate_changes: Default::default(),
             leader,
             start_time: now,
             savepoint,
@@ -120,11 +120,6 @@ impl OpenTick {
         self.run_write(|tick| tick.leader.execute_tick_command(command, unix_time_ms))
     }
 
-    /// Changes the tick rate, from the next tick on.
-    pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        self.tick_rate = Some(tick_rate);
-    }
-
     /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
     pub fn set_link_bound(
         &mut self,
@@ -147,9 +142,7 @@ impl OpenTick {
         let output = self.encode_output();
         let mut leader = self.leader;
         leader.fields.commit_tick();
-        if let Some(tick_rate) = self.tick_rate {
-            leader.log_tick_rate(tick_rate, false);
-        }
+        self.rate_changes.log_changes(&mut leader, self.start_time);
         leader.checkpoint_due_fields(self.start_time);
         let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();

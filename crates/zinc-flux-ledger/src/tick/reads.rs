@@ -11,7 +11,6 @@ use crate::halo::HaloColumn;
 use crate::state::Link;
 use crate::{
     AccountId, AccountTable, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId,
-    TickRate,
 };
 
 impl OpenTick {
@@ -23,16 +22,6 @@ impl OpenTick {
     /// Returns the number of this tick, from 1.
     pub fn get_tick(&self) -> u64 {
         self.leader.logged.tick
-    }
-
-    /// Returns the tick rate.
-    pub fn get_tick_rate(&self) -> TickRate {
-        self.tick_rate.unwrap_or(self.leader.get_tick_rate())
-    }
-
-    /// Returns whether a request such as `region set-rate`, and not a tick, has set the rate last.
-    pub fn is_tick_rate_overridden(&self) -> bool {
-        self.tick_rate.is_none() && self.leader.logged.is_tick_rate_overridden
     }
 
     /// Returns the number of cells.

@@ -68,6 +68,7 @@ impl RecordCheck<'_> {
             }
             Event::SetTickRate(_)
             | Event::SetTickRateOverridden(_)
+            | Event::SetWakeState(_)
             | Event::SetBound { .. }
             | Event::KeyClock(_)
             | Event::History(_)

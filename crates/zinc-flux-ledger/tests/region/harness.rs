@@ -205,6 +205,7 @@ impl Region {
                 "urgent input was not consumed"
             );
         }
+        leader.raise_wake_level(&self.exchange, self.now);
         let deferrable_record = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
             self.uncommitted_records.push_back(record.to_vec());

@@ -30,3 +30,4 @@ mod replay;
 mod ticks;
 mod timing;
 mod topology;
+mod waking;

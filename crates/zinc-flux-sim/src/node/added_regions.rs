@@ -1,15 +1,28 @@
 //! The physics of the regions that are added beside the workload's.
+//!
+//! Invariant checked: the host has a region's occupied rate before it learns of an arrival there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zinc_flux_cluster::{HostEvent, HostEventKind, Now, RegionTick};
-use zinc_flux_ledger::{QuantityId, RegionId};
+use zinc_flux_ledger::{QuantityId, RegionId, TickRate, WakeRates};
 
 use super::{Core, Environment, NodeContext};
+use crate::FaultPath;
 
 /// Above the IDs of every workload.
 pub(crate) const FIRST_ADDED_REGION: RegionId = RegionId(1_000_000);
+
+/// Returns the wake rates with which `region` is added. Three of four regions have them.
+pub(crate) fn find_wake_rates(region: RegionId) -> Option<WakeRates> {
+    let build_rate = |tick_hz| TickRate::from_hz(tick_hz).expect("the rate is valid");
+    (!region.0.is_multiple_of(4)).then(|| WakeRates {
+        occupied: build_rate(40.0),
+        neighboring: Some(build_rate(10.0)),
+        idle_timeout_s: None,
+    })
+}
 
 #[derive(Default)]
 pub(super) struct AddedRegions {
@@ -27,14 +40,34 @@ impl AddedRegions {
             .min()
     }
 
-    pub fn handle_event(&mut self, run_time: Duration, event: HostEvent) {
+    pub fn handle_event(
+        &mut self,
+        context: &mut NodeContext,
+        run_time: Duration,
+        event: HostEvent,
+    ) {
+        let region = event.region;
         match event.kind {
-            HostEventKind::RegionAcquired { tick_rate, .. } => self
-                .tick_times
-                .insert(event.region, (run_time, tick_rate.get_period())),
-            HostEventKind::RegionReleased => self.tick_times.remove(&event.region),
-            _ => None,
-        };
+            HostEventKind::RegionAcquired { tick_rate, .. } => {
+                self.tick_times
+                    .insert(region, (run_time, tick_rate.get_period()));
+            }
+            HostEventKind::TickRateChanged { tick_rate } => {
+                context.coverage.mark_path(FaultPath::WakeLevelChanged);
+                self.tick_times
+                    .insert(region, (run_time, tick_rate.get_period()));
+            }
+            HostEventKind::RegionReleased => drop(self.tick_times.remove(&region)),
+            HostEventKind::AccountArrived { .. } => {
+                if let Some(((_, period), rates)) =
+                    self.tick_times.get(&region).zip(find_wake_rates(region))
+                    && *period != rates.occupied.get_period()
+                {
+                    context.record_error(format_args!("{event:?} at the tick period {period:?}"));
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Sends random amounts over every link, until the load ends.

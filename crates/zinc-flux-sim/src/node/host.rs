@@ -100,7 +100,7 @@ impl Host {
             );
         }
         if region >= FIRST_ADDED_REGION {
-            return self.added_regions.handle_event(run_time, event);
+            return self.added_regions.handle_event(context, run_time, event);
         }
         if !self.event_checker.check_event(event) {
             context.record_error(format_args!("{event:?} is out of order"));

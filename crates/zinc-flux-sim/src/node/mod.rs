@@ -21,7 +21,7 @@ use zinc_flux_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 use zinc_flux_workload::{DiskDamage, StealPauses, StopMode};
 
 use crate::FaultPath;
-pub(crate) use added_regions::FIRST_ADDED_REGION;
+pub(crate) use added_regions::{FIRST_ADDED_REGION, find_wake_rates};
 pub(crate) use context::{
     Environment, Input, MIN_NETWORK_LATENCY, NEXT_FORMAT_VERSION, NodeContext, UNIX_ORIGIN,
 };

@@ -19,14 +19,14 @@ use zinc_flux_ledger::audit::audit_cut;
 use zinc_flux_ledger::world::{CellDestination, WorldTopology};
 use zinc_flux_ledger::{
     Account, AccountId, AssetSelection, CommandError, CommandOutcome, Location, Operation,
-    QuantityId, RegionContents, RegionId, RegionPhase, RegionState, TickRate,
+    QuantityId, RegionContents, RegionId, RegionPhase, RegionState, TickRate, WakeLevel,
 };
 
 use super::account_client::RETRY_TIMEOUT;
 use super::audits::{DecodedCut, read_cut};
 use super::keys::send_until_answered;
 use crate::FaultPath;
-use crate::node::FIRST_ADDED_REGION;
+use crate::node::{FIRST_ADDED_REGION, find_wake_rates};
 use crate::simulation::Simulation;
 
 const QUANTITY: QuantityId = QuantityId(0);
@@ -64,6 +64,7 @@ pub(crate) async fn run_topology_changes(simulation: &Simulation) {
     loop {
         simulation.sleep(POLL_INTERVAL).await;
         if let Some(states) = restore_backup(simulation).await
+            && are_awake(simulation, &states)
             && check_contents(simulation, &model, &states)
         {
             return;
@@ -218,6 +219,9 @@ impl Model {
     fn draw_region(&mut self, rng: &mut Rng) -> NewRegion {
         let id = RegionId(FIRST_ADDED_REGION.0 + 3 * self.added_region_count);
         let cells = Vec::from_iter((0..rng.u8(4..9)).map(|_| rng.u64(..1 << 20)));
+        // A region without an account can be woken by a carry or by a neighbor.
+        let has_account =
+            !self.added_region_count.is_multiple_of(3) || self.added_region_count == 0;
         let account = Account {
             balances: [(QUANTITY, INITIAL_BALANCE)].into(),
             ..Account::default()
@@ -229,15 +233,18 @@ impl Model {
         self.cells.insert(id, values.collect());
         self.added_region_count += 1;
         self.cell_total += u128::from(cells.iter().sum::<u64>());
-        self.account_total += u128::from(INITIAL_BALANCE);
+        self.account_total += u128::from(has_account) * u128::from(INITIAL_BALANCE);
         NewRegion {
             id,
             cell_count: cells.len() as u32,
             tick_rate: TickRate::from_hz(if rng.bool() { 2.0 } else { 30.0 })
                 .expect("the rate is valid"),
+            wake_rates: find_wake_rates(id),
             contents: RegionContents {
                 columns: vec![cells],
-                accounts: [(AccountId(FIRST_ACCOUNT + u64::from(id.0)), account)].into(),
+                accounts: BTreeMap::from_iter(
+                    has_account.then_some((AccountId(FIRST_ACCOUNT + u64::from(id.0)), account)),
+                ),
                 ..RegionContents::default()
             },
         }
@@ -344,6 +351,33 @@ async fn restore_backup(simulation: &Simulation) -> Option<Vec<RegionState>> {
         simulation.record_error(format!("restore of epoch {epoch}: {violation}"));
     }
     Some(states)
+}
+
+/// Checks the wake rates of `states`. Returns false while a region is below the level of its accounts
+/// and its neighbors.
+fn are_awake(simulation: &Simulation, states: &[RegionState]) -> bool {
+    let find_level = |state: &RegionState| Some(state.get_wake_state()?.level);
+    let is_occupied = |region| {
+        (states.iter())
+            .any(|state| state.get_id() == region && find_level(state) == Some(WakeLevel::Occupied))
+    };
+    states.iter().all(|state| {
+        let (region, rates) = (
+            state.get_id(),
+            state.get_wake_state().map(|state| state.rates),
+        );
+        if rates != find_wake_rates(region) {
+            simulation.record_error(format!("region {region} has wake rates {rates:?}"));
+        }
+        let min_level = if !state.get_accounts().is_empty() {
+            WakeLevel::Occupied
+        } else if state.list_neighbors().any(is_occupied) {
+            WakeLevel::Neighboring
+        } else {
+            WakeLevel::Empty
+        };
+        find_level(state).is_none_or(|level| level >= min_level)
+    })
 }
 
 /// Compares `states` with `model`. Returns false if units are still in transit.

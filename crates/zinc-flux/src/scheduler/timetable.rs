@@ -48,6 +48,7 @@ struct RegionTiming {
     origin_s: f64,
     period_s: f64,
     due_time: Duration,
+    last_tick_time: Option<Duration>,
     skipped_tick_count: u64,
 }
 
@@ -66,7 +67,8 @@ impl Timetable {
         }
     }
 
-    /// Schedules `region` at `tick_rate`. A new region first ticks in the next frame.
+    /// Schedules `region` at `tick_rate`. A new region first ticks in the next frame. So does one that
+    /// has become faster, unless the new period since its last tick ends later.
     pub fn set_tick_rate(&mut self, now: Duration, region: RegionId, tick_rate: TickRate) {
         let (now, previous) = (shift_time(now, self.offset_us), self.remove_timing(region));
         let is_ticking = previous
@@ -78,8 +80,11 @@ impl Timetable {
         let phase = ((same_rate_count / REGIONS_PER_PHASE) as f64 * INVERSE_GOLDEN_RATIO).fract();
         let origin_s = self.origin_s + (phase * period_s * FRAME_HZ).floor() / FRAME_HZ;
         let mut due_time = compute_next_grid_time(now, origin_s, period_s);
-        if previous.is_none() {
-            due_time = due_time.min(self.compute_next_frame_time(now));
+        let last_tick_time = previous.as_ref().and_then(|timing| timing.last_tick_time);
+        if previous.is_none_or(|timing| timing.tick_rate < tick_rate) {
+            let period_end =
+                last_tick_time.map_or(now, |time| time + Duration::from_secs_f64(period_s));
+            due_time = due_time.min(self.compute_next_frame_time(now.max(period_end)));
         }
         self.regions.insert(
             region,
@@ -88,6 +93,7 @@ impl Timetable {
                 origin_s,
                 period_s,
                 due_time,
+                last_tick_time,
                 skipped_tick_count: 0,
             },
         );
@@ -158,6 +164,7 @@ impl Timetable {
         let late_tick_count = ((now - due_time).as_secs_f64() / timing.period_s).floor();
         let scheduled_time =
             now.min(due_time + Duration::from_secs_f64(late_tick_count * timing.period_s));
+        timing.last_tick_time = Some(scheduled_time);
         timing.due_time = compute_next_grid_time(scheduled_time, timing.origin_s, timing.period_s);
         Some(TickContext {
             region,
@@ -299,6 +306,20 @@ mod tests {
         assert_eq!(regions, [Some(1), None]);
         timetable.record_duration(RegionId(3), MIN_LONG_TICK_DURATION);
         assert_eq!(take_region(&mut timetable), Some(2));
+    }
+
+    #[test]
+    fn faster_region_ticks_in_the_next_frame_but_not_within_its_new_period() {
+        for (delay_ms, expected_range_ms) in [(1210, 1210..1227), (100, 450..517)] {
+            let mut timetable = build_timetable(1.0, &[0.1]);
+            let start_time = timetable.get_next_due_time().unwrap();
+            let context = timetable.take_due_tick(start_time).unwrap();
+            timetable.finish_tick(&context, true);
+            let now = start_time + Duration::from_millis(delay_ms);
+            timetable.set_tick_rate(now, RegionId(0), TickRate::from_hz(2.0).unwrap());
+            let due_ms = (timetable.get_next_due_time().unwrap() - start_time).as_millis();
+            assert!(expected_range_ms.contains(&due_ms), "{due_ms}");
+        }
     }
 
     #[test]

@@ -466,7 +466,7 @@ impl Holder {
         let (now, exchange) = (context.now.monotonic, &mut server.exchange);
         let is_urgent = exchange.has_undrained_urgent_input();
         let send_time = self.next_tick_time.saturating_sub(INPUT_LEAD);
-        if !is_urgent && now < send_time {
+        if !is_urgent && !exchange.has_undrained_occupancy() && now < send_time {
             return exchange.has_undrained_input().then_some(send_time);
         }
         let input = exchange.drain_input(&mut self.values)?;

@@ -189,6 +189,7 @@ fn encode_region(
         id: region.id.0,
         group: encode_group(&region.group),
         tick_hz: status.map_or(0.0, |status| status.tick_rate.get_hz()),
+        wake: status.and_then(|status| Some((*status.wake_state.as_deref()?).into())),
         achieved_tick_hz: region.achieved_tick_hz,
         is_overloaded: region.is_overloaded,
         tick: status.map_or(0, |status| status.tick),

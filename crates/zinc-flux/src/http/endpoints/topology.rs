@@ -242,6 +242,8 @@ fn decode_region(registry: Registry<'_>, region: NewRegion) -> ApiResult<control
         cell_count: region.cell_count,
         tick_rate: TickRate::from_hz(region.tick_hz)
             .map_err(|error| describe_error(error.to_string()))?,
+        wake_rates: (region.wake.map(TryInto::try_into).transpose())
+            .map_err(|error| describe_error(format!("wake: {error}")))?,
         contents,
     })
 }

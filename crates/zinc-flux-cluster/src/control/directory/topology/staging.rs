@@ -34,8 +34,12 @@ pub(super) fn build_state(view: &ClusterView, region: &NewRegion) -> Result<Regi
         accounts: BTreeMap::new(),
         state: region.contents.state.clone(),
     };
-    RegionState::new(&definition, contents)
-        .map_err(|error| format!("region {}: {error}", region.id))
+    let mut state = RegionState::new(&definition, contents)
+        .map_err(|error| format!("region {}: {error}", region.id))?;
+    if let Some(rates) = region.wake_rates {
+        state.import_wake_rates(rates);
+    }
+    Ok(state)
 }
 
 /// Makes the new region `state` skip its numbers if a restore or a lossy recovery may have discarded
