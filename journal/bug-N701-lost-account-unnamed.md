@@ -1,10 +1,14 @@
-# N701: a salvage does not name every lost account
+# N701: a salvage did not name every lost account
 
-Open, and without an expected-failure test. The report names the region as a risk and logs the units, but can omit the `lost_account` entry.
+The report named the region as a risk and logged the units, but could omit the `lost_account` entry. That occurred in 2 of 25 salvages of six processes, with carries and removals
+in flight and one outdated survivor of a replica set.
 
-It occurred in 2 of 25 salvages of six processes, with carries and removals in flight and one outdated survivor of a replica set. In the traced case,
-the account had passed through a region that was then removed. Its last forwarding record went to the heir in a commit that was lost, so the
-remaining record led to the removed region, which is not a damaged one.
+**Causes.** Forwarding records were the only evidence. Regions drop them after `location_report_interval_ms`, and an account that has never moved has none. A record that
+led to a removed region was also ignored, although that region's heir was damaged.
 
-`drop_forwarding_records` in ledger `salvage/accounts.rs` has only those records as evidence. Regions drop them after `location_report_interval_ms`,
-and an account that a lost commit created has none. A fix would read the account registry, which a salvage ignores.
+**Fix.** A salvage with a risk reads the most recent replica of each shard of the registry. It reports every account without a copy whose latest pointer leads to a damaged region,
+or to a removed region with a damaged heir. The registry does not learn whether a grant was used, so the description then says "may have created".
+
+**What no design can name.** If the shard's surviving replicas lack the commits too, no disk has the account's ID. That needs two lost disks of the shard's group, and the manual states it.
+
+**Test.** `report_names_lost_accounts_without_forwarding_records`.

@@ -42,6 +42,8 @@ pub struct CoreConfig {
     pub world_id: WorldId,
     /// Whether that world succeeds a salvaged one. Only the output of a salvage can then create it.
     pub is_successor: bool,
+    /// False if the world may have run before this node's disk was emptied. Its creation needs one seed with true.
+    pub may_create_world: bool,
     /// This node's ID.
     pub node_id: NodeId,
     /// Where the physics runs.
@@ -105,6 +107,7 @@ impl CoreConfig {
         Self {
             world_id,
             is_successor: false,
+            may_create_world: true,
             node_id,
             role: NodeRole::Embedded,
             bootstrap_token_hash: None,

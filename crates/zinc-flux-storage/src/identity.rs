@@ -14,7 +14,8 @@ pub const FORMAT_VERSION: u8 = 4;
 /// The latest format that this release reads, and writes once it is activated.
 pub const MAX_FORMAT_VERSION: u8 = FORMAT_VERSION;
 
-pub(crate) const IDENTITY_FILE: &str = "zinc-flux.identity";
+/// The name of the file that every data directory has.
+pub const IDENTITY_FILE: &str = "zinc-flux.identity";
 pub(crate) const TEMPORARY_IDENTITY_FILE: &str = "zinc-flux.identity.tmp";
 const MAGIC: &[u8; 8] = b"ZINCFLUX";
 /// Magic, version, world ID and node ID. Their CRC-32 follows.

@@ -29,7 +29,7 @@ pub use file_system::{
     DiskImage, FileSystem, ReadableFile, RealFileSystem, SECTOR_BYTES, SimulatedFileSystem,
     WritableFile,
 };
-pub use identity::{FORMAT_VERSION, MAX_FORMAT_VERSION, verify_identity};
+pub use identity::{FORMAT_VERSION, IDENTITY_FILE, MAX_FORMAT_VERSION, verify_identity};
 pub use recovery::open;
 pub use replay::decode_batch_payload;
 pub use state::{GroupSnapshot, LogEntry, Recovered, RecoveredGroup};

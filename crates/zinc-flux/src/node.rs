@@ -47,6 +47,8 @@ pub enum StartError {
     },
     #[error("cannot open data_dir {data_dir}: {cause}")]
     Storage { data_dir: PathBuf, cause: OpenError },
+    #[error("cannot record data_dir {data_dir} in the salvaged world's directory: {cause}")]
+    Successor { data_dir: PathBuf, cause: io::Error },
     #[error("cannot recover data_dir {data_dir}: {cause}")]
     Recovery {
         data_dir: PathBuf,
@@ -145,7 +147,7 @@ impl Node {
             // over its whole peak, and each would pin a huge page (journal/long-runs.md).
             let replay_thread = thread::Builder::new()
                 .name("flux-replay".to_owned())
-                .spawn_scoped(scope, || open_storage(&config, file_system))?;
+                .spawn_scoped(scope, || open_storage(&config, file_system.clone()))?;
             replay_thread
                 .join()
                 .unwrap_or_else(|panic| resume_unwind(panic))
@@ -154,6 +156,13 @@ impl Node {
         let trade_connection_count = &mut core_config.tuning.max_trade_connection_count;
         *trade_connection_count =
             (descriptor_budget.trade_connection_count).min(*trade_connection_count);
+        if core_config.is_successor {
+            let permit = config.acquire_creation_permit(&*file_system);
+            core_config.may_create_world = permit.map_err(|cause| StartError::Successor {
+                data_dir: config.data_dir.clone(),
+                cause,
+            })?;
+        }
         let core =
             NodeCore::new(core_config, wal, recovered, clock.get_time()).map_err(|cause| {
                 StartError::Recovery {

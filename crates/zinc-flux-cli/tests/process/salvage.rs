@@ -200,6 +200,23 @@ fn successor_accepts_only_the_output_of_its_own_salvage() {
 }
 
 #[test]
+fn emptied_seeds_refuse_to_restore_an_output_again() {
+    let mut cluster = Cluster::start("world.toml --nodes 4");
+    (cluster.workspace).run_command("salvage --output world.backup");
+    let world_id = restore_on_nodes(&mut cluster, &[0, 1, 2, 3]);
+    cluster.stop_nodes(&[3], Signal::KILL);
+    for subdirectory in [world_id.as_str().unwrap(), ""] {
+        cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
+        for node in 0..3 {
+            fs::remove_dir_all(cluster.get_data_directory(node).join(subdirectory)).unwrap();
+        }
+        cluster.restart_nodes(&[0, 1, 2]);
+        let arguments = "restore world.backup --nodes 3";
+        (cluster.workspace).assert_failure(arguments, 2, "may already have run");
+    }
+}
+
+#[test]
 fn unusable_input_changes_nothing() {
     let mut cluster = Cluster::start("world.toml --nodes 1");
     let mut file = cluster.read_cluster_file();

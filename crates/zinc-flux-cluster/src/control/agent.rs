@@ -378,6 +378,7 @@ impl Agent {
             boot_id: self.boot_id,
             view_version: self.cache.view.version,
             has_world: self.has_world(context),
+            may_create_world: context.config.may_create_world,
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
             membership_term: context.replication.get_membership_term(group),
             replica,

@@ -91,6 +91,10 @@ impl Control {
         else {
             return Err(build_unreachable_error(broadcast));
         };
+        if !(broadcast.iter_probes()).any(|(_, probe)| probe.may_create_world) {
+            let message = "every seed has lost its data since the salvage, so the successor may already have run. If it has, start its other nodes and salvage it. Otherwise restore the file on nodes with a new world ID";
+            return Err(ControlError::Conflict(message.to_owned()));
+        }
         let request = PeerRequest::CreateDirectory {
             boot_id: probe.boot_id,
             term,

@@ -321,6 +321,7 @@ pub struct ReplicaProbe {
     pub(crate) view_version: LogId,
     /// Whether the node has a view of a world, or a replica that does not depend on its creator.
     pub(crate) has_world: bool,
+    pub(crate) may_create_world: bool,
     /// Whether the node's replica was removed by a configuration of several voters.
     pub(crate) has_left_group: bool,
     /// The highest term of a configuration that the node holds, even without a `replica`.

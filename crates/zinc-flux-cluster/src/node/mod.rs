@@ -45,7 +45,7 @@ pub struct NodeCore {
     pub(crate) context: Context,
     pub(crate) regions: RegionHost,
     pub(crate) control: Control,
-    shards: ShardHost,
+    pub(crate) shards: ShardHost,
     account_locator: AccountLocator,
     deferred_requests: submission::DeferredRequests,
     host_gateway: HostGateway,

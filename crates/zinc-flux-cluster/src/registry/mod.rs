@@ -6,7 +6,7 @@
 //! | Module | Runs on | Job |
 //! |---|---|---|
 //! | `state`, `leader`, `shards` | A shard's replicas | Grants IDs and stores pointers |
-//! | `table`, `packed_entries`, `jobs` | A shard's replicas | Holds the entries and their snapshots |
+//! | `table`, `packed_entries`, `jobs`, `shard_log` | A shard's replicas | Holds the entries and their snapshots |
 //! | `scan`, `duplicates`, `closed_duplicates` | A shard's leader | Rebuilds the shard and finds duplicate IDs |
 //! | `search`, `locator` | Any node | Follows pointers, for a lookup or a claim |
 
@@ -18,6 +18,7 @@ mod locator;
 mod packed_entries;
 mod scan;
 mod search;
+mod shard_log;
 mod shards;
 mod state;
 mod table;
@@ -26,4 +27,5 @@ mod tests;
 
 pub(crate) use jobs::{ShardJob, decode_shard};
 pub(crate) use locator::AccountLocator;
+pub(crate) use shard_log::ShardLog;
 pub(crate) use shards::{ShardHost, encode_empty_shard};

@@ -32,7 +32,7 @@ pub(super) fn to_row(account: AccountId, entry: RegistryEntry) -> Row {
     ]
 }
 
-fn to_entry([_, region, version, term, index]: Row) -> RegistryEntry {
+pub(super) fn to_entry([_, region, version, term, index]: Row) -> RegistryEntry {
     let region = RegionId(region as u32);
     RegistryEntry {
         pointer: AccountPointer { region, version },

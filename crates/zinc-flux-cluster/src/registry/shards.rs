@@ -11,10 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_blob::Snapshot;
 use zinc_flux_ledger::{AccountId, AccountPointer};
-use zinc_flux_replication::GroupEvent;
+use zinc_flux_replication::{GroupEvent, LogId};
 
 use super::jobs::{ENTRY_BYTES, Load, ShardJob, ShardWork};
 use super::leader::ShardLeader;
+use super::shard_log::ShardLog;
 use super::state::{ShardCommand, ShardState};
 use crate::admission::RequestStep;
 use crate::context::Context;
@@ -285,6 +286,26 @@ impl ShardHost {
         leaders
             .filter_map(|leader| leader.get_next_timeout(now))
             .min()
+    }
+
+    /// Returns the whole log of this node's replica of `shard`, unless that is still loading.
+    pub(crate) fn capture_log(&self, context: &Context, shard: ShardId) -> Option<ShardLog> {
+        let replica = (self.replicas.get(&shard)).filter(|replica| replica.load.is_none())?;
+        let mut entries = Vec::new();
+        for event in &replica.events {
+            match event {
+                GroupEvent::Committed { id, data, .. } => entries.push((*id, data.clone())),
+                GroupEvent::StateLoaded { .. } => return None,
+                _ => {}
+            }
+        }
+        let (replication, group) = (&context.replication, shard.get_group());
+        let term = replication.get_group_status(group)?.last_log_id.term;
+        let undelivered_entries = replication.iter_undelivered_entries(group);
+        entries
+            .extend(undelivered_entries.map(|(index, data)| (LogId { term, index }, data.clone())));
+        let state = replica.state.clone();
+        Some(ShardLog { state, entries })
     }
 
     /// Returns the status of `shard`, if this node leads it.

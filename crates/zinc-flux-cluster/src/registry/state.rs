@@ -143,6 +143,14 @@ impl ShardState {
         self.entries.count_entries()
     }
 
+    /// Iterates over the entries from `first_account` on, in ascending order.
+    pub fn iter_entries(
+        &self,
+        first_account: AccountId,
+    ) -> impl Iterator<Item = (AccountId, RegistryEntry)> {
+        self.entries.iter_entries(first_account)
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.count_entries() >= MAX_ENTRY_COUNT
     }

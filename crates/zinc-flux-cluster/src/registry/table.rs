@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_blob::Blob;
 use zinc_flux_ledger::AccountId;
 
-use super::packed_entries::{PackedEntries, to_row};
+use super::packed_entries::{PackedEntries, Row, to_entry, to_row};
 use crate::message::RegistryEntry;
 
 const MAX_PAGE_ENTRY_COUNT: usize = 4096;
@@ -30,6 +30,21 @@ impl Page {
     fn find_change(&self, account: AccountId) -> Result<usize, usize> {
         self.changes
             .binary_search_by_key(&account, |change| change.0)
+    }
+
+    /// Returns the entries with the changes, in ascending order.
+    fn collect_rows(&self) -> Vec<Row> {
+        let mut rows = Vec::with_capacity(self.entries.count_rows() + self.changes.len());
+        let mut packed_rows = self.entries.list_rows().peekable();
+        for &(account, entry) in self.changes.iter() {
+            while let Some(row) = packed_rows.next_if(|row| row[0] < account.0) {
+                rows.push(row);
+            }
+            packed_rows.next_if(|row| row[0] == account.0);
+            rows.extend(entry.map(|entry| to_row(account, entry)));
+        }
+        rows.extend(packed_rows);
+        rows
     }
 }
 
@@ -76,6 +91,17 @@ impl EntryTable {
         }
     }
 
+    /// Iterates over the entries from `first_account` on, in ascending order.
+    pub fn iter_entries(
+        &self,
+        first_account: AccountId,
+    ) -> impl Iterator<Item = (AccountId, RegistryEntry)> {
+        (self.pages[self.find_page(first_account)..].iter())
+            .flat_map(Page::collect_rows)
+            .skip_while(move |row| row[0] < first_account.0)
+            .map(|row| (AccountId(row[0]), to_entry(row)))
+    }
+
     /// Replaces the entry of `account` by the result of `update`, which gets the current one.
     pub fn update_entry(
         &mut self,
@@ -112,17 +138,7 @@ impl EntryTable {
 
     /// Packs the changes of a page. It splits a full page, and drops an empty one.
     fn rewrite_page(&mut self, page_index: usize) {
-        let page = std::mem::take(&mut self.pages[page_index]);
-        let mut rows = Vec::with_capacity(page.entries.count_rows() + page.changes.len());
-        let mut packed_rows = page.entries.list_rows().peekable();
-        for &(account, entry) in page.changes.iter() {
-            while let Some(row) = packed_rows.next_if(|row| row[0] < account.0) {
-                rows.push(row);
-            }
-            packed_rows.next_if(|row| row[0] == account.0);
-            rows.extend(entry.map(|entry| to_row(account, entry)));
-        }
-        rows.extend(packed_rows);
+        let rows = std::mem::take(&mut self.pages[page_index]).collect_rows();
         let build_page = |rows| Page {
             entries: Arc::new(PackedEntries::from_rows(rows)),
             changes: Arc::default(),

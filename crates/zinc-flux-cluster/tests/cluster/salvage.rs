@@ -1,5 +1,6 @@
 //! The salvage of a world, and the restore of its output. Durations are in virtual time.
 
+mod lost_accounts;
 mod prefixes;
 pub mod schedules;
 

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::links::{FaultyLink, FaultyLinks, collect_parcels, find_other_end};
-use super::{AdjustmentCause, Reconciler};
+use super::{AdjustmentCause, Reconciler, SalvageInput};
 use crate::state::{Payload, StreamId};
 use crate::world::WorldTopology;
-use crate::{AccountId, Assets, Message, MessageKind, NoticeKind, RegionId, SettledCut};
+use crate::{
+    AccountId, AccountPointer, Assets, Message, MessageKind, NoticeKind, RegionId, SettledCut,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Container {
@@ -111,7 +113,7 @@ impl Reconciler {
     }
 
     /// Deletes the outdated copies of accounts, and the forwarding records that may lead nowhere.
-    pub(super) fn deduplicate_accounts(&mut self, links: &mut FaultyLinks) {
+    pub(super) fn deduplicate_accounts(&mut self, input: &SalvageInput, links: &mut FaultyLinks) {
         if self.damaged_regions.is_empty() && links.is_empty() {
             return;
         }
@@ -135,7 +137,8 @@ impl Reconciler {
             }
         }
         if !self.damaged_regions.is_empty() {
-            self.drop_forwarding_records(&copies);
+            let last_records = self.drop_forwarding_records(&copies);
+            self.report_lost_accounts(input, &copies, last_records);
         }
     }
 
@@ -178,8 +181,11 @@ impl Reconciler {
     }
 
     /// Keeps only the records of accounts in transit. The registry of a restored world reads every
-    /// region, so it needs no other. Reports each account whose latest record leads to a damaged region.
-    fn drop_forwarding_records(&mut self, copies: &BTreeMap<AccountId, Vec<AccountCopy>>) {
+    /// region, so it needs no other. Returns the latest record of each account without a copy, and its region.
+    fn drop_forwarding_records(
+        &mut self,
+        copies: &BTreeMap<AccountId, Vec<AccountCopy>>,
+    ) -> BTreeMap<AccountId, (RegionId, AccountPointer)> {
         let mut last_records = BTreeMap::new();
         for (&region, state) in &mut self.states {
             state.accounts.departures.retain(|&account, &mut pointer| {
@@ -193,14 +199,51 @@ impl Reconciler {
                 copies.iter().any(|copy| copy.region == region)
             });
         }
+        last_records
+    }
+
+    /// Reports each account without a copy whose latest pointer, in a region or in the registry, leads to a
+    /// damaged region. Any other was closed.
+    fn report_lost_accounts(
+        &mut self,
+        input: &SalvageInput,
+        copies: &BTreeMap<AccountId, Vec<AccountCopy>>,
+        mut last_records: BTreeMap<AccountId, (RegionId, AccountPointer)>,
+    ) {
+        let damaged_regions = self.damaged_regions.iter();
+        let heirs = input.heirs.iter().map(|(&region, &heir)| (region, heir));
+        let mut damaged_holders = BTreeMap::from_iter(heirs);
+        for (&heir, state) in &self.states {
+            damaged_holders.extend(
+                state
+                    .list_inherited_regions()
+                    .iter()
+                    .map(|region| (region, heir)),
+            );
+            damaged_holders.insert(heir, heir);
+        }
+        damaged_holders.retain(|_, holder| self.damaged_regions.contains(holder));
+        for &region in damaged_regions {
+            damaged_holders.entry(region).or_insert(region);
+        }
+        for entry in &input.registered_accounts {
+            let (account, is_grant) = (entry.account, entry.is_grant);
+            if copies.contains_key(&account)
+                || (last_records.get(&account))
+                    .is_some_and(|(_, record)| record.version >= entry.pointer.version)
+            {
+                continue;
+            }
+            last_records.remove(&account);
+            if let Some(&holder) = damaged_holders.get(&entry.pointer.region) {
+                let cause = AdjustmentCause::LostRegisteredAccount { account, is_grant };
+                self.log_adjustment(holder, cause, []);
+            }
+        }
         for (account, (region, pointer)) in last_records {
-            let receiver = pointer.region;
-            if self.damaged_regions.contains(&receiver) {
-                self.log_adjustment(
-                    region,
-                    AdjustmentCause::LostAccount { account, receiver },
-                    [],
-                );
+            if let Some(&receiver) = damaged_holders.get(&pointer.region) {
+                let cause = AdjustmentCause::LostAccount { account, receiver };
+                self.log_adjustment(region, cause, []);
             }
         }
     }

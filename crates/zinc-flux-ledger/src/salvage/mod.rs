@@ -20,8 +20,8 @@ use crate::audit::{Violation, audit_cut};
 use crate::sign::Sign;
 use crate::world::{RegionSet, WorldTopology};
 use crate::{
-    AccountId, OfferId, QuantityDefinition, QuantityId, RegionId, RegionState, TickRate,
-    TopologyStep,
+    AccountId, AccountPointer, OfferId, QuantityDefinition, QuantityId, RegionId, RegionState,
+    TickRate, TopologyStep,
 };
 
 /// The reason of the sources and sinks of every [`Adjustment`].
@@ -70,6 +70,19 @@ pub struct SalvageInput {
     pub topology_version: u64,
     /// The incomplete additions, in their order.
     pub additions: Vec<PendingAddition>,
+    /// The surviving entries of the account registry. They only name lost accounts.
+    pub registered_accounts: Vec<RegisteredAccount>,
+}
+
+/// An entry of the account registry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RegisteredAccount {
+    /// The ID.
+    pub account: AccountId,
+    /// Where its forwarding records begin.
+    pub pointer: AccountPointer,
+    /// Whether the entry is still the grant to create the account, which may be unused.
+    pub is_grant: bool,
 }
 
 /// An addition of regions or borders that the directory has accepted and not completed.
@@ -135,6 +148,11 @@ pub enum AdjustmentCause {
         "the stored entries of account {account} are unreadable, and were deleted; its balances and offers remain"
     )]
     LostAccountState { account: AccountId },
+    #[error(
+        "account {account}, which the registry says it {}, exists nowhere",
+        if *is_grant { "may have created" } else { "had received" }
+    )]
+    LostRegisteredAccount { account: AccountId, is_grant: bool },
     #[error("offer {offer} of account {account} exists nowhere, and ends as offer_lost")]
     LostOffer { account: AccountId, offer: OfferId },
     #[error("it has no replica, and restarts empty")]
@@ -221,7 +239,7 @@ pub fn reconcile_logs(input: SalvageInput) -> Result<SalvagedCut> {
     let topology = build_topology(&reconciler.states);
     let mut links = reconciler.find_faulty_links();
     reconciler.release_applied_deliveries(&topology);
-    reconciler.deduplicate_accounts(&mut links);
+    reconciler.deduplicate_accounts(&input, &mut links);
     reconciler.repair_links(&links)?;
     reconciler.balance_world(input.initial_totals.as_deref());
     let topology = build_topology(&reconciler.states);

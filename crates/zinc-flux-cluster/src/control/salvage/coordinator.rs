@@ -3,6 +3,8 @@
 //! Invariant: a result is final only if the logs from which it was built are unchanged once the freeze
 //! can no longer be aborted. It then holds every commit of the nodes that were read.
 
+mod registry;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -619,7 +621,11 @@ impl<N: SalvageNetwork> Salvage<N> {
                     is_complete = false;
                 }
             }
-            // The search for a blob may have lost a node, which changes the risks.
+            let mut registered_accounts = Vec::new();
+            if is_complete && !list_risks(&chosen_logs, &directory).is_empty() {
+                registered_accounts = self.read_registry().await;
+            }
+            // The search for a blob or an account may have lost a node, which changes the risks.
             if is_complete && self.surveys.len() == node_count {
                 let losses = Vec::from_iter(logs.iter().flat_map(|(&region, (_, _, accounts))| {
                     accounts.iter().map(move |&account| Adjustment {
@@ -635,8 +641,13 @@ impl<N: SalvageNetwork> Salvage<N> {
                     .collect();
                 self.chosen_logs = chosen_logs;
                 let report = self.build_report();
-                let mut world =
-                    build_world(&self.surveys, &self.chosen_logs, directory, logs, report)?;
+                let mut world = build_world(
+                    &self.surveys,
+                    &self.chosen_logs,
+                    directory,
+                    (logs, registered_accounts),
+                    report,
+                )?;
                 world.report.adjustments.extend(losses);
                 return Ok(world);
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_blob::BlobReference;
-use zinc_flux_ledger::salvage::{PendingAddition, RegionLog, SalvageRecord};
+use zinc_flux_ledger::salvage::{PendingAddition, RegionLog, RegisteredAccount, SalvageRecord};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{AccountId, RegionId, WorldId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
@@ -13,6 +13,8 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_v
 use super::Freeze;
 use crate::control::directory::RequestResults;
 use crate::message::{ClusterView, Member, NodeDescriptor, TokenRecord, WorldSummary};
+
+pub(super) const REGISTRY_PAGE_LENGTH: usize = 1 << 18;
 
 /// A request to one node. Each is idempotent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(super) enum RequestKind {
     FindBlob(BlobReference),
     /// Like `ReadLog`, for a region, without what the node cannot read from its blobs.
     ReadDamagedLog(GroupId),
+    /// Returns `Accounts`: up to [`REGISTRY_PAGE_LENGTH`] entries of the node's replica of a shard, from this ID on.
+    ReadRegistry(GroupId, AccountId),
 }
 
 /// The answer to a [`SalvageRequest`].
@@ -49,6 +53,8 @@ pub(super) enum ResponseKind {
     Blobs(Vec<Option<Bytes>>),
     /// The replica's state cannot be encoded, because one of its blobs is damaged.
     DamagedRegion,
+    /// `None` if the node has no such replica, or is still loading it.
+    Accounts(Option<Vec<RegisteredAccount>>),
 }
 
 impl SalvageRequest {
@@ -102,6 +108,8 @@ pub(super) struct NodeSurvey {
     pub view_version: Option<LogId>,
     /// Those of the directory and of the regions. A restore rebuilds the account registry.
     pub replicas: BTreeMap<GroupId, ReplicaSurvey>,
+    /// The end of the log of each replica of a shard.
+    pub shards: BTreeMap<GroupId, LogId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,10 +10,11 @@ use zinc_flux_replication::{GroupId, RejoinStatus};
 use zinc_flux_storage::BlobStore;
 
 use super::blobs::BlobTable;
-use super::message::{NodeSurvey, ReplicaSurvey, RequestKind, ResponseKind};
+use super::message::{NodeSurvey, REGISTRY_PAGE_LENGTH, ReplicaSurvey, RequestKind, ResponseKind};
 use super::{DirectorySummary, Freeze, SalvageRequest, SalvageResponse};
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{NodeDescriptor, ShardId};
+use crate::registry::ShardLog;
 use crate::{NodeCore, Now};
 
 /// Encodes `state` without its unreadable blobs, and returns the accounts that have lost entries. It reads every blob.
@@ -27,7 +28,7 @@ fn encode_damaged_state(mut state: RegionState) -> Result<(Snapshot, Vec<Account
         return Ok((snapshot, accounts));
     }
     // Only the segments of the history and of the feed remain.
-    state.detach_history();
+    state.discard_segments();
     Ok((state.encode_with_blobs()?, accounts))
 }
 
@@ -80,6 +81,7 @@ impl NodeCore {
         request: SalvageRequest,
     ) -> impl FnOnce() -> SalvageResponse + Send + use<> {
         let mut state = None;
+        let mut shard_log = None;
         let response = match request.0 {
             RequestKind::Survey(freeze) => {
                 if let Some(freeze) = freeze {
@@ -97,6 +99,12 @@ impl NodeCore {
                 self.read_log(group, &mut state)
                     .unwrap_or_else(ResponseKind::Refusal)
             }
+            RequestKind::ReadRegistry(group, first_account) => {
+                let log = ShardId::from_group(group)
+                    .and_then(|shard| self.shards.capture_log(&self.context, shard));
+                shard_log = log.map(|log| (log, first_account));
+                ResponseKind::Accounts(None)
+            }
             RequestKind::FindBlob(_) => ResponseKind::Blobs(Vec::new()),
             RequestKind::ReadBlobs(group, ..) => ResponseKind::Refusal(format!(
                 "the node no longer has those blobs of group {group}"
@@ -105,9 +113,12 @@ impl NodeCore {
         let table = (self.control.freeze.retained_blobs).renew_table(now.monotonic);
         let store = self.context.replication.get_blob_store().clone();
         move || {
-            SalvageResponse(complete_response(
-                request.0, response, state, &table, &store,
-            ))
+            SalvageResponse(match shard_log {
+                Some((log, first_account)) => ResponseKind::Accounts(Some(
+                    ShardLog::list_accounts(log, first_account, REGISTRY_PAGE_LENGTH),
+                )),
+                None => complete_response(request.0, response, state, &table, &store),
+            })
         }
     }
 
@@ -184,6 +195,9 @@ impl NodeCore {
             };
             Some((group, survey))
         });
+        let shards = (replication.iter_groups())
+            .filter(|&group| ShardId::from_group(group).is_some())
+            .filter_map(|group| Some((group, replication.get_group_status(group)?.last_log_id)));
         let view = self.get_cluster_view();
         NodeSurvey {
             world_id: config.world_id,
@@ -200,6 +214,7 @@ impl NodeCore {
             is_synced: replication.is_synced(),
             view_version: view.world.as_ref().map(|_| view.version),
             replicas: replicas.collect(),
+            shards: shards.collect(),
         }
     }
 }

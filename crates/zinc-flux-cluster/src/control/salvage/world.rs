@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zinc_flux_ledger::salvage::{
-    Adjustment, RegionLog, SalvageInput, SalvageRecord, SalvagedCut, reconcile_logs,
+    Adjustment, RegionLog, RegisteredAccount, SalvageInput, SalvageRecord, SalvagedCut,
+    reconcile_logs,
 };
 use zinc_flux_ledger::world::{RegionParameters, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{RegionId, RegionState, TickRate, WorldId};
@@ -15,7 +16,9 @@ use super::message::NodeSurvey;
 use super::plan::{ChosenLogs, list_risks};
 use super::{DirectorySummary, GroupRisk, SalvageError};
 use crate::control::placement::REPLICA_COUNT;
-use crate::message::{ControlRequest, InheritedAccess, MemberState, WorldPlan, WorldSummary};
+use crate::message::{
+    ControlRequest, InheritedAccess, Member, MemberState, WorldPlan, WorldSummary,
+};
 
 /// The rate of a region without a replica, if no other region's is known either.
 const FALLBACK_TICK_HZ: f64 = 1.0;
@@ -107,7 +110,7 @@ pub(super) fn build_world(
     surveys: &BTreeMap<NodeId, NodeSurvey>,
     chosen_logs: &ChosenLogs,
     mut directory: DirectorySummary,
-    logs: BTreeMap<RegionId, RegionLog>,
+    (logs, registered_accounts): (BTreeMap<RegionId, RegionLog>, Vec<RegisteredAccount>),
     mut report: SalvageReport,
 ) -> Result<SalvagedWorld, SalvageError> {
     let world = directory.world.as_ref().ok_or(SalvageError::NoWorld)?;
@@ -130,6 +133,7 @@ pub(super) fn build_world(
         topology_version: directory.topology.version,
         additions: directory.additions.clone(),
         logs,
+        registered_accounts,
     };
     let cut = reconcile_logs(input)?;
     if definition.regions.is_empty() {
@@ -231,7 +235,6 @@ fn plan_succession(
     completed_versions: &[u64],
 ) -> Succession {
     let mut members = directory.members;
-    members.retain(|_, member| member.state != MemberState::Active);
     let get_state = |node| members.get(node).map(|member| member.state);
     let nodes = (surveys.iter()).filter(|(node, _)| get_state(node) != Some(MemberState::Removed));
     let nodes = Vec::from_iter(nodes.map(|(_, survey)| survey));
@@ -241,9 +244,12 @@ fn plan_succession(
     } else {
         REPLICA_COUNT
     };
+    let seeds = choose_seeds(&nodes, &first.seeds)
+        .unwrap_or_else(|| include_read_seed(&nodes, first.seeds.clone(), &members));
+    members.retain(|_, member| member.state != MemberState::Active);
     Succession {
         ancestor_ids: [&first.ancestor_ids[..], &[first.world_id]].concat(),
-        seeds: choose_seeds(&nodes, &first.seeds),
+        seeds,
         node_count: nodes.len().max(min_node_count) as u32,
         access: InheritedAccess {
             tokens: directory.tokens,
@@ -254,28 +260,45 @@ fn plan_succession(
     }
 }
 
-/// The creation of a world needs every seed. Replaces `seeds` if one of them is not among `nodes`, and
-/// those span enough machines. It prefers distinct racks, and then present seeds.
+/// The creation of a world needs every seed. Replaces `seeds` if one of them is not among `nodes`, or
+/// returns `None` if those span too few machines. It prefers distinct racks, and then present seeds.
 fn choose_seeds(
     nodes: &[&NodeSurvey],
     seeds: &BTreeMap<NodeId, String>,
-) -> BTreeMap<NodeId, String> {
+) -> Option<BTreeMap<NodeId, String>> {
     let is_seed = |node: &NodeSurvey| seeds.contains_key(&node.node_id);
     if nodes.iter().filter(|node| is_seed(node)).count() == seeds.len() {
-        return seeds.clone();
+        return Some(seeds.clone());
     }
     let (mut machines, mut racks, mut new_seeds) =
         (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
     while new_seeds.len() < REPLICA_COUNT {
         let candidates = (nodes.iter()).filter(|node| !machines.contains(&node.descriptor.machine));
-        let Some(node) =
-            candidates.min_by_key(|node| (racks.contains(&node.descriptor.rack), !is_seed(node)))
-        else {
-            return seeds.clone();
-        };
+        let node = candidates
+            .min_by_key(|node| (racks.contains(&node.descriptor.rack), !is_seed(node)))?;
         machines.insert(&node.descriptor.machine);
         racks.insert(&node.descriptor.rack);
         new_seeds.insert(node.node_id, node.descriptor.peer_address.clone());
     }
-    new_seeds
+    Some(new_seeds)
+}
+
+/// The creation of a successor also needs a seed that has been read. Unless `seeds` has one, the first
+/// of `nodes` replaces the seed on its machine, or else the last.
+fn include_read_seed(
+    nodes: &[&NodeSurvey],
+    mut seeds: BTreeMap<NodeId, String>,
+    members: &BTreeMap<NodeId, Member>,
+) -> BTreeMap<NodeId, String> {
+    if let Some(node) = nodes.first()
+        && nodes.iter().all(|node| !seeds.contains_key(&node.node_id))
+    {
+        let shares_machine = |id: &NodeId| {
+            (members.get(id)).is_some_and(|seed| seed.descriptor.machine == node.descriptor.machine)
+        };
+        let replaced_seed = seeds.keys().copied().max_by_key(shares_machine);
+        seeds.retain(|&id, _| Some(id) != replaced_seed);
+        seeds.insert(node.node_id, node.descriptor.peer_address.clone());
+    }
+    seeds
 }

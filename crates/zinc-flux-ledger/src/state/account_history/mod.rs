@@ -271,6 +271,18 @@ impl RegionState {
         }
     }
 
+    /// Drops the retained history and the feed's commands on disk, for a salvage that cannot read them. The
+    /// entries then count as acknowledged, so an archive that lacks them lists a gap.
+    pub fn discard_segments(&mut self) {
+        self.drop_feed_overflow();
+        if let Some(recorder) = &mut self.account_history.recorder {
+            for log in recorder.inherited.iter_mut().chain([&mut recorder.own]) {
+                let last_sequence = std::mem::take(&mut log.log).get_last_sequence();
+                log.acknowledged_sequence = last_sequence.unwrap_or(log.acknowledged_sequence);
+            }
+        }
+    }
+
     /// Returns the limits within which the region records, if it does.
     pub fn get_history_limits(&self) -> Option<RetentionLimits> {
         self.account_history.limits
