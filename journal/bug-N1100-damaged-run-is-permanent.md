@@ -6,3 +6,8 @@ every account, unless `--since` excludes the run. The archiver logs `cannot comp
 **Cause.** `choose_runs` always selects the first twelve runs of a tier. Nothing rebuilds a run, although `history/` has the same entries.
 
 **Consequence.** Each batch adds a run to every later manifest, 2,880 per day by default.
+
+**Fix.** Each run lists its batches as ranges of their names, which stay few because merges mostly take neighbors. `history` reads those in place of a damaged run. A merge that fails
+verifies its inputs and replaces the damaged ones by copies of their batches. A run of the final tier is never merged, so it stays damaged, and each `history` reads its batches.
+
+**Test.** `damaged_run_is_read_and_rebuilt_from_its_batches`.

@@ -197,6 +197,11 @@ pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
     )
 }
 
+/// Returns whether `error` reports a missing object or invalid contents, and not a failed or refused request.
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    is_not_found(error) || !error.is::<StoreError>()
+}
+
 /// Returns whether `error` is a failure of the store other than a missing object or a refused credential.
 pub fn is_store_unavailable(error: &anyhow::Error) -> bool {
     matches!(

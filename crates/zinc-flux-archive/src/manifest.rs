@@ -114,6 +114,9 @@ pub struct Run {
     pub entry_count: u64,
     /// The latest time of an entry.
     pub max_unix_time_ms: u64,
+    /// The files under `history/` that hold its entries: all whose keys are in these inclusive ranges.
+    #[serde(default)]
+    pub batch_ranges: Vec<(String, String)>,
     /// The path of its copy under `history/`, until that is known to exist.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending_copy: Option<String>,

@@ -11,6 +11,7 @@ use tokio::task::spawn_blocking;
 use zinc_flux_ledger::HistoryEntry;
 
 use super::block::Block;
+use super::repair::get_batch_key;
 use super::run_writer::{RunWriter, is_row_group_full};
 use crate::lineage::list_entry_worlds;
 use crate::location::is_not_found;
@@ -184,7 +185,9 @@ pub async fn commit_batch(writer: &Writer, batch: Batch) -> Result<(), Supersede
             world.last_entry_unix_time_ms = run.max_unix_time_ms;
             let date = &format_time(run.max_unix_time_ms)[..10];
             let number = manifest.number + 1;
-            run.pending_copy = Some(format!("history/date={date}/{number:012}.parquet"));
+            let path = format!("history/date={date}/{number:012}.parquet");
+            (run.batch_ranges).extend(get_batch_key(&path).map(|key| (key.clone(), key)));
+            run.pending_copy = Some(path);
             manifest.runs.push(run);
         }
         for gap in batch.gaps.into_values() {

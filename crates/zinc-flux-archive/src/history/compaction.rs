@@ -10,8 +10,10 @@ use futures_util::future::try_join_all;
 
 use super::RUN_DIRECTORY;
 use super::block::{Block, SortKey};
+use super::repair::{merge_batch_ranges, repair_runs};
 use super::run_reader::RunReader;
 use super::run_writer::{RunWriter, is_row_group_full};
+use crate::location::is_damage;
 use crate::{Manifest, Run, Writer};
 
 const MERGED_RUN_COUNT: usize = 12;
@@ -41,7 +43,7 @@ fn choose_runs(manifest: &Manifest, tier_range: Range<u32>) -> Option<Vec<Run>> 
     Some(runs.iter().copied().cloned().collect())
 }
 
-/// Merges the smallest runs of `tiers` that are due, and returns whether any were. Concurrent calls need disjoint `tiers`.
+/// Merges the smallest runs of `tiers` that are due, or repairs them, and returns whether any were. Concurrent calls need disjoint `tiers`.
 pub async fn compact_runs(writer: &Writer, tiers: Range<u32>) -> Result<bool> {
     let Some(inputs) = choose_runs(&writer.get_manifest(), tiers) else {
         return Ok(false);
@@ -49,13 +51,18 @@ pub async fn compact_runs(writer: &Writer, tiers: Range<u32>) -> Result<bool> {
     let output = RunWriter::write_run(writer, async |output| {
         merge_runs(writer, &inputs, output).await
     })
-    .await?;
+    .await;
+    let mut output = match output {
+        Err(error) if is_damage(&error) && repair_runs(writer, &inputs).await? => return Ok(true),
+        output => output?,
+    };
     let expected_count: u64 = inputs.iter().map(|run| run.entry_count).sum();
     assert_eq!(
         output.entry_count, expected_count,
         "a merge changed entry_count"
     );
     let replace_runs = |manifest: &mut Manifest| {
+        output.batch_ranges = merge_batch_ranges(manifest, &inputs);
         manifest.runs.retain(|run| !inputs.contains(run));
         manifest.runs.push(output);
     };

@@ -9,6 +9,7 @@ mod block;
 mod compaction;
 mod discarded;
 mod query;
+mod repair;
 mod run_reader;
 mod run_writer;
 

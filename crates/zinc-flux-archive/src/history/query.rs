@@ -9,8 +9,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use zinc_flux_api::{Amount, Drift};
 
 use super::Entry;
+use super::repair::list_batches;
 use super::run_reader::RunReader;
-use crate::location::is_not_found;
+use crate::location::is_damage;
 use crate::{Location, Manifest, Run};
 
 const CONCURRENT_RUN_COUNT: usize = 32;
@@ -46,20 +47,21 @@ pub async fn read_account_history(
         let results = stream::iter(unread_runs)
             .map(async |run| (run.clone(), read_entries(location, run, account).await))
             .buffer_unordered(CONCURRENT_RUN_COUNT);
-        let mut missing_run = None;
+        let mut damaged_run = None;
         for (run, result) in results.collect::<Vec<_>>().await {
             match result {
-                Err(error) if is_not_found(&error) => missing_run = Some((run, error)),
+                Err(error) if is_damage(&error) => damaged_run = Some((run, error)),
                 entries => _ = entries_by_path.insert(run.path, entries?),
             }
         }
-        let Some((run, error)) = missing_run else {
+        let Some((run, error)) = damaged_run else {
             break;
         };
         manifest = Manifest::load_existing(location).await?;
-        // Unless a compaction has replaced the run, it is lost.
+        // A compaction may have replaced the run.
         if manifest.runs.iter().any(|other| other.path == run.path) {
-            return Err(error);
+            let entries = read_batches(location, &run, account).await?;
+            entries_by_path.insert(run.path, entries.ok_or(error)?);
         }
     }
     let mut entries = Vec::from_iter(entries_by_path.into_values().flatten());
@@ -114,6 +116,21 @@ fn count_complete_entries(entries: &[Entry], manifest: &Manifest) -> usize {
                 .is_some_and(|previous| is_break(entry, previous))
     });
     index.unwrap_or(entries.len())
+}
+
+/// Reads the batches of `run` in its place. Returns `None` if they lack some of its entries.
+async fn read_batches(location: &Location, run: &Run, account: u64) -> Result<Option<Vec<Entry>>> {
+    let batches = list_batches(location, run).await?;
+    if batches.iter().map(|batch| batch.entry_count).sum::<u64>() != run.entry_count {
+        return Ok(None);
+    }
+    let entries = stream::iter(&batches).map(|batch| read_entries(location, batch, account));
+    Ok(Some(
+        entries
+            .buffer_unordered(CONCURRENT_RUN_COUNT)
+            .try_concat()
+            .await?,
+    ))
 }
 
 async fn read_entries(location: &Location, run: &Run, account: u64) -> Result<Vec<Entry>> {

@@ -34,8 +34,28 @@ pub(super) struct RunReader {
 
 impl RunReader {
     pub async fn open(location: &Location, run: &Run) -> Result<Self> {
-        (Self::read_metadata(location, run).await)
-            .with_context(|| format!("cannot read {}", run.path))
+        let open = async {
+            let reader = Self::read_metadata(location, run).await?;
+            ensure!(
+                reader.count_entries()? == run.entry_count,
+                "its metadata does not match the manifest"
+            );
+            Ok(reader)
+        };
+        (open.await).with_context(|| format!("cannot read {}", run.path))
+    }
+
+    /// Returns the number of entries in the file of `run`, whatever its `entry_count` says.
+    pub async fn read_entry_count(location: &Location, run: &Run) -> Result<u64> {
+        Self::read_metadata(location, run).await?.count_entries()
+    }
+
+    fn count_entries(&self) -> Result<u64> {
+        let groups = self.metadata.row_groups().iter();
+        Ok((groups
+            .map(|group| i128::from(group.num_rows()))
+            .sum::<i128>())
+        .try_into()?)
     }
 
     async fn read_metadata(location: &Location, run: &Run) -> Result<Self> {
@@ -43,7 +63,17 @@ impl RunReader {
             let range = run.size_bytes.saturating_sub(byte_count)..run.size_bytes;
             location.read_range(&run.path, range)
         };
-        let mut tail = read_tail(TAIL_BYTES).await?;
+        let tail = read_tail(TAIL_BYTES).await;
+        // A store reports a range beyond a truncated file like any other failure.
+        if tail.is_err() {
+            let size_bytes = location.get_size(&run.path).await?;
+            ensure!(
+                size_bytes == run.size_bytes,
+                "it has {size_bytes} bytes, not {}",
+                run.size_bytes
+            );
+        }
+        let mut tail = tail?;
         let footer = tail
             .last_chunk::<FOOTER_BYTES>()
             .context("it has no footer")?;
@@ -75,14 +105,9 @@ impl RunReader {
             .and_then(|pair| pair.value.as_deref())
             .unwrap_or("");
         let checksums = Vec::from_iter(checksums.split(',').flat_map(str::parse));
-        let row_count: i128 = metadata
-            .row_groups()
-            .iter()
-            .map(|group| i128::from(group.num_rows()))
-            .sum();
         ensure!(
-            checksums.len() == metadata.num_row_groups() && row_count == run.entry_count.into(),
-            "its metadata does not match the manifest"
+            checksums.len() == metadata.num_row_groups(),
+            "a row group has no checksum"
         );
         Ok(Self {
             location: location.clone(),

@@ -87,6 +87,7 @@ impl RunWriter {
                 size_bytes: 0,
                 entry_count: 0,
                 max_unix_time_ms: 0,
+                batch_ranges: Vec::new(),
                 pending_copy: None,
             },
             encoder: Some(encoder),

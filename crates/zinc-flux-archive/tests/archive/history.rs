@@ -114,9 +114,66 @@ async fn account_that_spans_row_groups_and_runs_is_read_in_order() {
 }
 
 #[tokio::test]
-async fn corrupt_or_missing_run_is_an_error() {
+async fn damaged_run_is_read_and_rebuilt_from_its_batches() {
+    for (is_corrupt, loses_batch) in [(false, false), (true, false), (false, true)] {
+        let (location, store) = create_location();
+        let writer = claim_archive(&location, "first", 0).await.unwrap();
+        // The twelfth batch spans two days, whose files the merge separates.
+        let last_sequences = (1..=11).map(|index| 9 * index - 1).chain([120, 130]);
+        let mut first_sequence = 1;
+        for last_sequence in last_sequences {
+            archive_range(&writer, first_sequence..=last_sequence).await;
+            first_sequence = last_sequence + 1;
+        }
+        assert!(compact_runs(&writer, ALL_TIERS).await.unwrap());
+        let path = writer
+            .get_manifest()
+            .runs
+            .last()
+            .unwrap()
+            .path
+            .as_str()
+            .into();
+        match is_corrupt {
+            true => drop(store.put(&path, Default::default()).await.unwrap()),
+            false => store.delete(&path).await.unwrap(),
+        }
+        let count_entries = async || {
+            read_account_history(&location, 1, 0)
+                .await
+                .unwrap()
+                .entries
+                .len()
+        };
+        assert_eq!(count_entries().await, 26);
+
+        if loses_batch {
+            store
+                .delete(&list_paths(&store, "history").await[0])
+                .await
+                .unwrap();
+        }
+        for sequence in 131..=150 {
+            archive_range(&writer, sequence..=sequence).await;
+        }
+        while compact_runs(&writer, ALL_TIERS).await.unwrap() {}
+        assert!(list_paths(&store, "runs").await.len() < 12);
+        assert_eq!(writer.get_manifest().gaps.len(), usize::from(loses_batch));
+        for path in list_paths(&store, "history").await {
+            store.delete(&path).await.unwrap();
+        }
+        assert_eq!(count_entries().await, if loses_batch { 28 } else { 30 });
+    }
+}
+
+#[tokio::test]
+async fn corrupt_or_missing_run_without_its_batch_is_an_error() {
     let (location, store) = create_location();
     archive_range(&claim_archive(&location, "first", 0).await.unwrap(), 1..=50).await;
+    store
+        .delete(&list_paths(&store, "history").await[0])
+        .await
+        .unwrap();
     let path = &list_paths(&store, "runs").await[0];
     let mut bytes = Vec::from(store.get(path).await.unwrap().bytes().await.unwrap());
     bytes[50] ^= 1;
