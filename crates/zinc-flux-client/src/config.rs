@@ -23,7 +23,8 @@ pub struct ClientConfig {
     /// The longest silence of a region before its commands are also sent to another node. The usual
     /// one is three times its reply time, and at least 100 ms. The default is 2 s.
     pub command_attempt_timeout: Duration,
-    /// The shortest time between two writes to one node. The default is zero.
+    /// The shortest time between two writes to one node. The default is zero. While a node
+    /// answers slowly, the client itself waits up to 10 ms.
     pub batch_interval: Duration,
     /// Further commands fail with [`ClientError::QueueFull`](crate::ClientError::QueueFull) until
     /// earlier ones are answered, except in regions that have less than a 64th of this number.

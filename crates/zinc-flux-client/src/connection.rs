@@ -42,13 +42,15 @@ pub(crate) struct Messages {
     pub bytes: Vec<u8>,
     /// One for each command. One that waits for unanswered batches until then fails unsent.
     pub deadlines: Vec<Option<Instant>>,
+    /// The shortest time from their write to the stream's next one.
+    pub pause: Duration,
 }
 
 impl Messages {
     pub fn create_ping() -> Self {
         Self {
             bytes: binary::PING.into(),
-            deadlines: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -59,6 +61,7 @@ impl Messages {
         let buffers = Self {
             bytes: Vec::with_capacity(command_count * TYPICAL_MESSAGE_BYTES),
             deadlines: Vec::with_capacity(command_count),
+            pause: Duration::ZERO,
         };
         std::mem::replace(self, buffers)
     }
@@ -200,8 +203,10 @@ impl Connection {
                 }
             }
             writer.flush().await?;
-            if !batch_interval.is_zero() {
-                tokio::time::sleep(batch_interval).await;
+            let pause = groups.iter().map(|group| group.pause).min();
+            let pause = pause.unwrap_or_default().max(batch_interval);
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
             }
         }
     }

@@ -177,14 +177,22 @@ impl Dispatcher {
             ConnectionEvent::Results(indexes, result) => {
                 let result = result.map_err(Arc::new);
                 for index in indexes {
-                    if let Some(id) = self.step.pool.take_command_id(stream_id, index) {
+                    if let Some(id) =
+                        self.step
+                            .pool
+                            .take_command_id(self.step.now, stream_id, index)
+                    {
                         self.finish_attempt(id, (stream_id, &url), &result);
                     }
                 }
             }
             ConnectionEvent::Values(values) => {
                 for (index, value) in values {
-                    if let Some(id) = self.step.pool.take_command_id(stream_id, index) {
+                    if let Some(id) =
+                        self.step
+                            .pool
+                            .take_command_id(self.step.now, stream_id, index)
+                    {
                         self.finish_attempt(id, (stream_id, &url), &Ok(Answer::Value(value)));
                     }
                 }

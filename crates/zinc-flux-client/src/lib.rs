@@ -14,6 +14,7 @@ mod connection;
 mod dispatcher;
 mod error;
 mod idle_timeout;
+mod pacing;
 mod pending;
 mod pipeline;
 mod pool;

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 
 use crate::connection::{Connection, ConnectionEvent, Messages, StreamKind};
+use crate::pacing::WritePacer;
 use crate::pending::PendingCommand;
 use crate::routes::NodeUrl;
 use crate::serial_map::SerialMap;
@@ -48,6 +49,7 @@ struct Stream {
     /// The later of the last reply and the time since which a reply is expected.
     activity_time: Instant,
     is_pinged: bool,
+    pacer: WritePacer,
 }
 
 impl Drop for Stream {
@@ -143,6 +145,7 @@ impl Pool {
             overflow_region: None,
             activity_time: now,
             is_pinged: false,
+            pacer: WritePacer::default(),
         };
         self.streams.insert(self.last_id, stream);
         self.last_id
@@ -182,6 +185,7 @@ impl Pool {
         }
         (stream.unsent_messages.bytes).extend_from_slice(&command.message);
         (stream.unsent_messages.deadlines).push(pending_command.get_retry_deadline());
+        (stream.pacer).record_command(now, stream.command_ids.get_next_id());
         stream.command_ids.push((id, get_count));
         stream.unanswered_get_count += get_count;
         stream_id
@@ -190,8 +194,10 @@ impl Pool {
     pub fn flush_streams(&mut self) {
         for id in self.dirty_ids.drain(..) {
             if let Some(stream) = self.streams.get_mut(&id) {
+                let mut messages = stream.unsent_messages.take_contents();
+                messages.pause = stream.pacer.compute_pause(messages.bytes.len());
                 // A task that has ended has reported that its connection is closed.
-                let _ = stream.sender.send(stream.unsent_messages.take_contents());
+                let _ = stream.sender.send(messages);
             }
         }
     }
@@ -206,10 +212,16 @@ impl Pool {
     }
 
     /// Returns the ID of the command that has the number `index` on a stream.
-    pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<CommandId> {
+    pub fn take_command_id(
+        &mut self,
+        now: Instant,
+        stream_id: u64,
+        index: u64,
+    ) -> Option<CommandId> {
         let stream = self.streams.get_mut(&stream_id)?;
         let (id, get_count) = stream.command_ids.remove(index)?;
         stream.unanswered_get_count -= get_count;
+        stream.pacer.record_result(now, index);
         Some(id)
     }
 
