@@ -16,7 +16,7 @@ balances within its region, so a changed credit creates units in the world, and 
 
 A tag is a hash of a fact about a neighbor's committed state: its counters at a sequence number, a parcel, an acknowledgement, a delivery or a
 receipt. Storage computes it, the host adds up the tags of what it logs, and `RecordValidator` computes the same sum from the record. A tag depends on no
-lease or term. Markers, quantities, modes and region IDs change rarely, so storage keeps the latest 64 in `ForwardedValues`. A record with a
+lease or term. Markers, quantities and modes change rarely, so storage keeps the latest 64 in `ForwardedValues`. A record with a
 value from another storage node ends the lease without blame.
 
 The validator also builds the frames' contents, and storage builds delivery receipts from its committed state, so no host decides what leaves a region.

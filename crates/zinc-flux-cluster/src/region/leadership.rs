@@ -234,6 +234,9 @@ impl Leadership {
         }
         let sender = &mut self.server.delivery_sender;
         if !sender.is_awaiting(id) {
+            if let Some(leases) = &mut self.leases {
+                leases.handle_response(id, result.is_ok());
+            }
             if let Some(writer) = &mut self.writer {
                 writer.writes.handle_response(id, result);
             }

@@ -6,6 +6,7 @@ mod deployments;
 mod host_core;
 mod idle_accounts;
 mod large_regions;
+mod outdated_views;
 mod sessions;
 mod slow_hosts;
 mod storage_failover;

@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 
-use super::{RecordCheck, ValidationError, check_entry, check_value};
+use super::{RecordCheck, ValidationError, check_entry};
 use crate::codec::{Reader, check_field};
 use crate::command_batch::{Item, ItemReader};
 use crate::record::{CommandEntry, LoggedCommand};
@@ -200,10 +200,9 @@ impl RecordCheck<'_> {
         Ok(())
     }
 
-    /// A delivery to an ID that no region has had would stay in the outbox forever. One that continues
-    /// another command's would make the receiver apply that one again.
+    /// A delivery that continues another command's would make the receiver apply that one again.
     fn check_delivery(
-        &self,
+        &mut self,
         region: RegionId,
         is_continuation: bool,
         receivers: &mut Receivers,
@@ -214,12 +213,8 @@ impl RecordCheck<'_> {
             "a delivery that continues none",
         )?;
         receivers.extend((!has_predecessor).then_some(region));
-        let is_known = self
-            .values
-            .0
-            .max_region
-            .is_none_or(|max_region| region <= max_region);
-        check_value(is_known, "a receiving region")
+        self.max_receiver = self.max_receiver.max(Some(region));
+        Ok(())
     }
 
     /// A replica that has the account's state on disk takes the state's size from the effect.

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::codec::{Reader, write_value};
-use crate::world::RegionSet;
-use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition, RegionId};
+use crate::{CheckpointMode, CutMarker, FORMAT_VERSION, QuantityDefinition};
 
 /// The number of distinct values of each kind that are retained.
 const MAX_VALUE_COUNT: usize = 64;
@@ -28,8 +27,6 @@ pub(super) struct Values {
     /// The checkpoint mode of each quantity, by the directory's revision.
     pub modes: VecDeque<(u64, Vec<CheckpointMode>)>,
     pub format_version: u8,
-    /// The greatest ID of a region that the world has had, or `None` before it is known.
-    pub max_region: Option<RegionId>,
 }
 
 impl Values {
@@ -75,13 +72,6 @@ impl ForwardedValues {
     /// Permits the quantities of `registry`, which a frame or a view of the cluster holds.
     pub fn add_quantities(&mut self, registry: &[(QuantityDefinition, u64)]) {
         push_value(&mut Arc::make_mut(&mut self.0).registries, registry.into());
-    }
-
-    /// Limits the receivers of deliveries to the IDs up to the greatest of any given `regions`.
-    pub fn add_regions(&mut self, regions: &RegionSet) {
-        if regions.get_last() > self.0.max_region {
-            Arc::make_mut(&mut self.0).max_region = regions.get_last();
-        }
     }
 
     /// Permits records up to the format `version` that the world has activated.

@@ -85,6 +85,9 @@ pub struct ValidatedRecord {
     pub tick_output: Option<TickOutput>,
     /// The proof that the record is deferrable, if it is.
     pub deferrable_record: Option<DeferrableRecord>,
+    /// The greatest receiver of its deliveries. The caller must check it, because a delivery to an ID
+    /// that no region has had stays in the outbox forever.
+    pub max_receiver: Option<RegionId>,
 }
 
 /// A region's state with every record that was accepted from its remote host, committed or not.
@@ -107,6 +110,7 @@ struct RecordCheck<'a> {
     has_tick: bool,
     has_credit: bool,
     is_deferrable: bool,
+    max_receiver: Option<RegionId>,
 }
 
 impl RecordValidator {
@@ -189,6 +193,7 @@ impl RecordValidator {
             tag_sum: 0,
             has_tick: false,
             has_credit: false,
+            max_receiver: None,
             is_deferrable: self.config.delta_frames,
         };
         while !reader.is_empty() {
@@ -305,6 +310,7 @@ impl RecordCheck<'_> {
             || !(self.has_credit || self.state.links.iter().any(|link| link.is_closed));
         let tick_output = (report.map(|report| self.build_output(record, report))).transpose()?;
         Ok(ValidatedRecord {
+            max_receiver: self.max_receiver,
             tick_output,
             deferrable_record: self.is_deferrable.then_some(DeferrableRecord {
                 tick: self.state.tick,

@@ -15,6 +15,7 @@ use super::event_history::EventHistory;
 use super::forwarded_writes::ForwardedWrites;
 use super::holder_channel::HolderChannel;
 use super::lease_end::EndCause;
+use super::receiver_check::ReceiverCheck;
 use super::validation::Validation;
 use crate::context::Context;
 use crate::host_sessions::SessionId;
@@ -71,6 +72,7 @@ pub(super) struct Holder {
     /// The messages that have arrived since the last `advance`, or wait behind a validation job.
     inbox: VecDeque<HolderMessage>,
     pub validation: Validation,
+    pub receiver_check: ReceiverCheck,
     values: ForwardedValues,
     /// The latest view that `values` includes.
     view_version: Option<LogId>,
@@ -96,6 +98,7 @@ impl Holder {
             is_confirmed: false,
             inbox: VecDeque::new(),
             validation: Validation::new(&context.config, state),
+            receiver_check: ReceiverCheck::default(),
             values: ForwardedValues::default(),
             view_version: None,
             writes: ForwardedWrites::new(context.random.u64(..)),
@@ -292,10 +295,10 @@ impl Holder {
         }
     }
 
-    /// Returns `None` while a job validates the record.
+    /// Returns `None` while a job validates the record, or the node reads the directory for it.
     fn poll_validation(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         server: &RegionServer,
         append: &mut Append,
     ) -> Option<Result<ValidatedRecord, EndCause>> {
@@ -311,13 +314,21 @@ impl Holder {
             self.inbox.iter_mut(),
             &self.values,
         )?;
-        Some(result.map_err(|error| match error {
+        let record = match result {
+            Ok(record) => record,
             // The value may be from the later view of another node.
-            ValidationError::UnknownValue(_) | ValidationError::Unreadable(_) => {
-                EndCause::Unresumable(error.to_string())
+            Err(error @ (ValidationError::UnknownValue(_) | ValidationError::Unreadable(_))) => {
+                return Some(Err(EndCause::Unresumable(error.to_string())));
             }
-            error => EndCause::Refused(error.to_string()),
-        }))
+            Err(error) => return Some(Err(EndCause::Refused(error.to_string()))),
+        };
+        let Some(result) =
+            (self.receiver_check).poll_result(context, server.region, record.max_receiver)
+        else {
+            self.validation.postpone_record(append, record);
+            return None;
+        };
+        Some(result.map(|()| record).map_err(EndCause::Refused))
     }
 
     fn append_record(
@@ -347,14 +358,13 @@ impl Holder {
         Ok(())
     }
 
-    /// Lets records use the format, the quantities and the regions of this node's view.
+    /// Lets records use the format and the quantities of this node's view.
     fn permit_view_values(&mut self, context: &Context) {
         let view = context.routes.get_view();
         self.values
             .set_max_format_version(context.get_format_version());
         if self.view_version.replace(view.version) != Some(view.version) {
             self.values.add_quantities(&view.list_registry());
-            self.values.add_regions(&context.routes.regions);
         }
     }
 

@@ -10,6 +10,7 @@ mod forwarded_writes;
 mod holder;
 mod holder_channel;
 mod lease_end;
+mod receiver_check;
 mod replica_parts;
 mod successor;
 mod validation;
@@ -38,7 +39,7 @@ use crate::message::host::{
     HolderMessage, LeaderMessage, OfferRank, RegionOffer, StorageMessage, WriterNotice,
     WriterStatus,
 };
-use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, get_group_id};
+use crate::message::{AnyRegionRequest, RegionPeerRequest, RequestError, RequestId, get_group_id};
 use crate::request::ReplyTo;
 
 /// After a lease has ended, writes wait this long for a successor before the local writer takes them.
@@ -170,6 +171,13 @@ impl LeaseManager {
     }
 
     /// See [`Follower::handle_progress`].
+    /// Takes the response to a request of the leader, which may be for another of its parts.
+    pub fn handle_response(&mut self, id: RequestId, is_success: bool) {
+        if let Some(holder) = &mut self.holder {
+            holder.receiver_check.handle_response(id, is_success);
+        }
+    }
+
     pub fn handle_follower_progress(
         &mut self,
         now: Duration,

@@ -167,6 +167,11 @@ impl Validation {
         self.running_job.is_some()
     }
 
+    /// Makes `record` the next result again.
+    pub fn postpone_record(&mut self, append: &Append, record: ValidatedRecord) {
+        self.results.push_front((append.checksum, Ok(record)));
+    }
+
     /// Returns the result for the next record, or starts a job for it and for the `later_messages` that continue
     /// it. The caller repeats the call once [`poll_job`](Self::poll_job) returns false.
     pub fn poll_result<'a>(

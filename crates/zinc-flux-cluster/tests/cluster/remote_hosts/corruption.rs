@@ -8,7 +8,8 @@ use zinc_flux_replication::{NodeId, Outbox, split_packet};
 
 use crate::fleet::BOOTSTRAP_TOKEN;
 use crate::harness::TestCluster;
-use crate::player::REGION_0;
+use crate::player::{PLAYER, REGION_0};
+use crate::topology::{DUNGEON, build_addition, build_region, carry_player};
 
 /// The start of an `Append`: the two variants, the region, the epoch, the sequence, the record and its checksum.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -83,6 +84,35 @@ fn invalid_append_is_refused_and_another_host_takes_over() {
         cluster.assert_balanced(0);
         assert_eq!(cluster.list_storage_terms(), terms);
     }
+}
+
+#[test]
+fn delivery_to_a_region_that_never_existed_is_refused() {
+    let mut cluster = TestCluster::with_player(2, 2);
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.run_for(Duration::from_secs(3));
+    let host = cluster.wait_for_holder(REGION_0);
+    let receiver = postcard::to_stdvec(&(PLAYER, DUNGEON)).unwrap();
+    cluster.fleet.hosts[host].packet_filter = Some(Box::new(move |packet| {
+        edit_messages(packet, |message| {
+            if let Ok((mut append, suffix)) = postcard::take_from_bytes::<AppendPrefix>(message)
+                && append.checksum == crc32fast::hash(&append.record)
+                && let Some(index) =
+                    (append.record.windows(receiver.len())).rposition(|bytes| bytes == receiver)
+            {
+                append.record[index + receiver.len() - 1] |= 1 << 6;
+                append.checksum = crc32fast::hash(&append.record);
+                *message = [&postcard::to_stdvec(&append).unwrap(), suffix].concat();
+            }
+        })
+    }));
+    cluster.execute_operation(REGION_0, carry_player(DUNGEON));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(
+        cluster.sum_metric(|metrics| metrics.refused_record_count),
+        1
+    );
+    assert_eq!(cluster.read_player_balance(DUNGEON), 1);
 }
 
 #[test]

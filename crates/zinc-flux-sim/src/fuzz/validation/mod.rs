@@ -47,7 +47,11 @@ impl RecordSample {
     pub fn check_replacement(&self, record: Vec<u8>) -> Result<(), ValidationError> {
         let (Append { tags, report, .. }, config) = (self.append.clone(), build_config(self.seed));
         let mut validator = RecordValidator::new(&self.state, config);
-        validator.validate_record(&record, &tags, report, &self.values)?;
+        let validated = validator.validate_record(&record, &tags, report, &self.values)?;
+        // A storage leader checks this against the directory.
+        if validated.max_receiver >= Some(RegionId(REGION_COUNT as u32)) {
+            return Err(ValidationError::UnknownValue("a receiving region"));
+        }
         let mut world = HostedWorld::new(self.seed);
         world.replacement = Some((self.number, record));
         while world.replacement.is_some() {

@@ -84,8 +84,7 @@ impl HostedRegion {
         let regions = Arc::new((0..REGION_COUNT as u32).map(RegionId).collect());
         leader.set_world_regions(&regions);
         (0..ACCOUNT_COUNT).for_each(|id| leader.add_claim(AccountId(id), false));
-        let mut values = ForwardedValues::default();
-        values.add_regions(&regions);
+        let values = ForwardedValues::default();
         Self {
             exchange: LinkExchange::new(&state, config, index),
             validator: RecordValidator::new(&state, config),
