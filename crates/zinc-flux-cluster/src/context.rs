@@ -125,13 +125,11 @@ impl Context {
             .send_message(outbox, self.now.monotonic, key, channel as u8, encode);
     }
 
-    /// Counts a search or a delivery for the leader of `group`, toward a direct connection to it.
-    pub(crate) fn count_trade_request(&mut self, group: GroupId) {
-        if let Some(peer) = self.routes.get_target(group) {
-            let key = (peer, self.get_path_kind(peer, Channel::Request));
-            let outbox = self.replication.get_outbox_mut();
-            (self.relay).count_trade_request(outbox, self.now.monotonic, key);
-        }
+    /// Counts a search or a delivery for `peer`, toward a direct connection to it.
+    pub(crate) fn count_trade_request(&mut self, peer: NodeId) {
+        let key = (peer, self.get_path_kind(peer, Channel::Request));
+        let outbox = self.replication.get_outbox_mut();
+        (self.relay).count_trade_request(outbox, self.now.monotonic, key);
     }
 
     /// Records that `peer` has not answered on `channel` in time, which a cut path may explain.
@@ -201,6 +199,12 @@ impl Context {
 pub fn has_only_frames(packet: &[u8]) -> bool {
     zinc_flux_replication::split_packet(packet)
         .all(|message| message.is_ok_and(|(channel, _)| channel == Channel::Frame as u8))
+}
+
+/// Returns whether `packet` has a message between the replicas of a group or between neighboring regions.
+pub fn has_group_traffic(packet: &[u8]) -> bool {
+    (split_packet(packet).map_while(Result::ok))
+        .any(|(channel, _)| [REPLICATION_CHANNEL, FRAME_CHANNEL].contains(&channel))
 }
 
 /// Returns the messages of [`Channel::Frame`] in `packet`.

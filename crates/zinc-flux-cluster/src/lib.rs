@@ -38,7 +38,7 @@ pub use admission::{AdmissionConfig, SharedCredits, estimate_command_cost, estim
 pub use cell_mirror::CellMirror;
 pub use config::{CoreConfig, NodeRole, Now, Tuning};
 pub use context::FRAME_CHANNEL;
-pub use context::has_only_frames;
+pub use context::{has_group_traffic, has_only_frames};
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use histogram::DurationHistogram;
@@ -54,6 +54,7 @@ pub use message::{
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
 pub use paged_map::{PagedKey, PagedMap};
+pub use rate_limiter::{RateLimit, RateLimiter};
 pub use region::{
     BackgroundJob, HistoryScan, JobClass, RegionCheckout, RegionTick, SealedRegionTick, TickError,
 };

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 /// One event per `interval`. Occasional events never wait, because they may be `max_lead` ahead of that rate.
 #[derive(Clone, Copy)]
-pub(crate) struct RateLimit {
+pub struct RateLimit {
+    /// The time between two events at the sustained rate.
     pub interval: Duration,
+    /// The duration of the burst that is admitted after a pause.
     pub max_lead: Duration,
 }
 
+/// Admits events under a [`RateLimit`].
 #[derive(Default)]
-pub(crate) struct RateLimiter {
+pub struct RateLimiter {
     paced_time: Duration,
 }
 

@@ -121,7 +121,6 @@ impl DeliverySender {
             }
             session.pending_batch_count += 1;
             session.pending_bytes += byte_count;
-            context.count_trade_request(get_group_id(stream.to_region));
             let id = context.send_request_as(
                 Requester::RegionLeader(state.get_id()),
                 Destination::Leader(get_group_id(stream.to_region)),

@@ -314,7 +314,6 @@ impl AccountLocator {
                 let timeouts =
                     (steps.tasks.iter()).map(|task| task.get_timeout(context.now.monotonic));
                 let timeout = timeouts.max().unwrap_or_default();
-                context.count_trade_request(get_group_id(region));
                 let id = context.send_request_as(
                     Requester::AccountLocator,
                     Destination::Leader(get_group_id(region)),
@@ -593,7 +592,6 @@ impl AccountLocator {
 }
 
 fn send_to_shard(context: &mut Context, shard: ShardId, request: ShardRequest) -> RequestId {
-    context.count_trade_request(shard.get_group());
     context.send_request_as(
         Requester::AccountLocator,
         Destination::Leader(shard.get_group()),

@@ -161,6 +161,14 @@ impl RouteTable {
         }
     }
 
+    /// Returns the nodes that may have a replica of `group`.
+    pub(crate) fn list_candidates(&self, group: GroupId) -> NodeList {
+        match self.routes.get(&group) {
+            Some(route) => route.get_candidates(),
+            None => self.view.iter_candidate_nodes(group).collect(),
+        }
+    }
+
     /// Returns a term in which the target of `group` led it, or 0 if none is known.
     pub(crate) fn get_leader_term(&self, group: GroupId) -> u64 {
         let route = (self.routes.get(&group)).filter(|route| route.leader.is_some());

@@ -29,6 +29,12 @@ impl Context {
     /// Asks the replicas of `group` for its leader, because the current target does not respond.
     /// Calls within the query interval do nothing.
     pub(crate) fn query_route(&mut self, group: GroupId) {
+        self.query_replicas(group, &self.routes.list_candidates(group), true);
+    }
+
+    /// Like [`query_route`](Self::query_route), for `peers`. If it `checks_paths`, a repeated query
+    /// searches for detours to them.
+    pub(crate) fn query_replicas(&mut self, group: GroupId, peers: &[NodeId], checks_paths: bool) {
         let (now, node) = (self.now.monotonic, self.config.node_id);
         let route = self.routes.get_route_mut(group);
         if now < route.next_query_time {
@@ -42,15 +48,15 @@ impl Context {
             now + compute_backoff(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL, route.query_count);
         // A recovered group may continue from a lower term, so the replies alone decide.
         route.term = 0;
-        let (candidates, is_repeated) = (route.get_candidates(), route.query_count > 1);
+        let is_repeated = route.query_count > 1;
         self.replication.probe_leader(group);
         let local_update = self.get_local_route(group);
         self.routes.apply_update(node, &local_update);
         if local_update.leader == Some(node) {
             return;
         }
-        for peer in candidates.into_iter().filter(|&peer| peer != node) {
-            if is_repeated {
+        for &peer in peers.iter().filter(|&&peer| peer != node) {
+            if is_repeated && checks_paths {
                 self.check_path(peer, Channel::Route);
             }
             self.send_message(peer, Channel::Route, &RouteMessage::Query(group));

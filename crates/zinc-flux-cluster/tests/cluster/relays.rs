@@ -1,8 +1,9 @@
 //! Messages that pass through other nodes: around a cut path, and across a large cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, Request};
+use zinc_flux_cluster::{NodeId, RegionRequest, Request};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{AccountId, AssetSelection, Operation, RegionId};
 
@@ -180,6 +181,34 @@ fn a_payer_reaches_its_shards_and_receivers_directly_although_each_gets_few_requ
     let durations_ms = [(); 6].map(&mut time_transfers);
     assert!(
         durations_ms[0] >= 12 && durations_ms[5] <= 8,
+        "{durations_ms:?}"
+    );
+}
+
+#[test]
+fn after_one_search_has_left_a_lost_leader_those_in_its_other_regions_avoid_it() {
+    let mut cluster = TestCluster::new(9, |_| ());
+    let mut plan = build_plan(9, 9, 1.0);
+    Arc::make_mut(&mut plan).initial_leaders = [0, 1, 2, 3, 4, 5, 8, 8, 8].map(NodeId).into();
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let accounts = [7, 8].map(|region| (RegionId(region), AccountId(1000 + u64::from(region))));
+    for (region, account) in accounts {
+        assert_eq!(cluster.pay_account(region, account), Ok(None));
+        assert_eq!(cluster.wait_for_leader(region), 8);
+    }
+    cluster.kill_node(8);
+    cluster.run_for(Duration::from_secs(2));
+    let durations_ms = accounts.map(|(region, account)| {
+        let (start_time, region_hint) = (cluster.time, Some(region));
+        let request = Request::LocateAccount {
+            account,
+            region_hint,
+        };
+        cluster.execute_request(4, request).unwrap();
+        (cluster.time - start_time).as_millis()
+    });
+    assert!(
+        durations_ms[0] >= 60 && durations_ms[1] < 20,
         "{durations_ms:?}"
     );
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use rustls::{ClientConnection, ServerConnection};
+use zinc_flux_cluster::RateLimit;
 use zinc_flux_replication::NodeId;
 
 use super::connection::{Connection, Phase};
@@ -31,6 +32,13 @@ const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// An idle connection has at most a round trip of packets in flight when it is retired.
 const SURPLUS_RETIREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The connection attempts to silent peers that share no group or border with this node. A busy node has
+/// hundreds of those, and an attempt to each would sustain the congestion that may have silenced them.
+const REDIAL_LIMIT: RateLimit = RateLimit {
+    interval: Duration::from_millis(100),
+    max_lead: Duration::from_secs(2),
+};
+const MAX_REDIAL_SLOT_COUNT: u32 = 8;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// The consecutive failures after which an unreachable peer is logged, and how often.
@@ -81,7 +89,19 @@ impl Transport {
 
     /// Connects to `peer_id`, or schedules the attempt if it is not yet due.
     pub(super) fn dial_peer(&mut self, now: Duration, peer_id: NodeId, address: Option<&str>) {
-        let next_dial_time = self.peers.entry(peer_id).or_default().next_dial_time;
+        let peer = self.peers.entry(peer_id).or_default();
+        let is_redial =
+            peer.active_token.is_some() || (peer.failed_dial_count > 0 && peer.has_dial_timed_out);
+        if now >= peer.next_dial_time
+            && is_redial
+            && !peer.queue.is_urgent()
+            && let Err(time) = self.redials.admit_event(now, REDIAL_LIMIT)
+        {
+            // The waiting peers take turns at random, and share their wake-ups.
+            peer.next_dial_time =
+                time + REDIAL_LIMIT.interval * self.random.u32(..MAX_REDIAL_SLOT_COUNT);
+        }
+        let next_dial_time = peer.next_dial_time;
         if now < next_dial_time {
             return self.schedule_sweep(next_dial_time);
         }

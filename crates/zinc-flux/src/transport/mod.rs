@@ -27,7 +27,7 @@ use bytes::{Bytes, BytesMut};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
-use zinc_flux_cluster::has_only_frames;
+use zinc_flux_cluster::{RateLimiter, has_only_frames};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{LogId, NodeId};
 
@@ -95,6 +95,7 @@ pub(crate) struct Transport {
     /// No connection times out, and no connection attempt is due, before this time.
     next_sweep_time: Duration,
     next_warning_time: Duration,
+    redials: RateLimiter,
     delay_queue: Option<DelayQueue>,
     events: VecDeque<TransportEvent>,
     read_buffer: Vec<u8>,
@@ -147,6 +148,7 @@ impl Transport {
             dirty_tokens: Vec::new(),
             next_sweep_time: Duration::MAX,
             next_warning_time: Duration::ZERO,
+            redials: RateLimiter::default(),
             delay_queue: packet_filter.map(DelayQueue::new),
             events: VecDeque::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],

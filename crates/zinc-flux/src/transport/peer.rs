@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mio::Token;
+use zinc_flux_cluster::has_group_traffic;
 use zinc_flux_replication::MAX_PACKET_BYTES;
 
 use super::error::ConnectionError;
@@ -14,6 +15,7 @@ use super::resolver::Resolver;
 
 /// A queue that holds this many bytes drops further packets. The protocols retransmit.
 pub(super) const MAX_QUEUED_BYTES: usize = 16 << 20;
+const MAX_INSPECTED_PACKET_COUNT: usize = 64;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// The delay after a refusal, which only an operator can resolve.
@@ -28,6 +30,8 @@ pub(super) struct Peer {
     /// The earliest time of the next connection attempt.
     pub next_dial_time: Duration,
     pub failed_dial_count: u32,
+    /// Whether the latest connection attempt has timed out.
+    pub has_dial_timed_out: bool,
     /// The length of `queue` when the latest connection attempt began.
     pub dial_packet_count: usize,
     /// Whether a failure to connect was logged since the last connection, and when the next may be.
@@ -54,6 +58,7 @@ impl Peer {
         };
         self.next_dial_time = now + delay.mul_f64(0.5 + random.f64() / 2.0);
         self.failed_dial_count = self.failed_dial_count.wrapping_add(1);
+        self.has_dial_timed_out = matches!(error, ConnectionError::Timeout);
         self.resolver.skip_address();
         std::iter::from_fn(|| self.queue.pop())
             .take(discard_count)
@@ -86,6 +91,12 @@ impl PacketQueue {
         self.packets
             .pop_front()
             .inspect(|packet| self.byte_count -= HEADER_BYTES + packet.capacity())
+    }
+
+    /// Returns whether a commit or a border waits for one of the latest packets.
+    pub fn is_urgent(&self) -> bool {
+        (self.packets.iter().rev().take(MAX_INSPECTED_PACKET_COUNT))
+            .any(|packet| has_group_traffic(packet))
     }
 
     pub fn len(&self) -> usize {

@@ -486,3 +486,24 @@ fn removed_node_loses_its_connection_and_cannot_reconnect() {
         [TransportEvent::Removal(version)]
     );
 }
+
+#[test]
+fn redials_are_limited_unless_a_group_waits_for_them() {
+    let count_dials = |channel| {
+        let mut network = Network::new();
+        // It completes no handshake.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        (network.addresses).extend((2..52).map(|peer| (NodeId(peer), address.clone())));
+        let packet = [channel, 0, 0, 0, 0];
+        for delay_ms in [0, 0, 6000, 100] {
+            network.now += Duration::from_millis(delay_ms);
+            (2..52).for_each(|peer| network.send_packet(0, peer, &packet));
+            network.run_step();
+            network.wait_until(|network| network.count_connections(Phase::Connecting) == 0);
+        }
+        network.get_metrics(0).connection_count
+    };
+    assert_eq!(count_dials(zinc_flux_cluster::FRAME_CHANNEL), 50);
+    assert_eq!(count_dials(zinc_flux_cluster::FRAME_CHANNEL + 1), 21);
+}

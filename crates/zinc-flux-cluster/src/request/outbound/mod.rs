@@ -5,6 +5,7 @@
 mod cut_reads;
 mod protocol;
 mod response_delay;
+mod trade_routing;
 
 pub(crate) use protocol::mask_unstored_errors;
 
@@ -17,6 +18,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 
 use self::cut_reads::CutSearch;
 use self::response_delay::ResponseDelay;
+use self::trade_routing::TradeRouting;
 use crate::admission::{AdmissionConfig, REQUEST_COST, SharedCredits, Ticket};
 use crate::command_traffic::{PAYMENT_INTERVAL, has_only_few_payments};
 use crate::message::{
@@ -136,6 +138,7 @@ pub(crate) struct OutboundRequests {
     /// When each group last answered commands.
     reply_times: FxHashMap<GroupId, Duration>,
     response_delay: ResponseDelay,
+    trade_routing: TradeRouting,
     completed: VecDeque<(Requester, RequestId, RequestResult)>,
 }
 
@@ -150,6 +153,7 @@ impl OutboundRequests {
             by_group: BTreeSet::new(),
             reply_times: FxHashMap::default(),
             response_delay: ResponseDelay::default(),
+            trade_routing: TradeRouting::default(),
             completed: VecDeque::new(),
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use zinc_flux_ledger::CommandError;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::trade_routing::is_region_trade;
 use super::{
     MAX_COMMIT_ALLOWANCE, MAX_COMMIT_SYNC_COUNT, MAX_REDIRECT_DELAY, MAX_RETRANSMIT_TIMEOUT,
     MIN_REDIRECT_DELAY, MIN_RETRANSMIT_TIMEOUT, PendingRequest, RETRANSMIT_NANOSECONDS_PER_BYTE,
@@ -184,13 +185,16 @@ impl Context {
                 continue;
             }
             let target = pending.target.filter(|_| !is_confirmed);
-            if let Some(group) = pending
-                .get_group()
-                .filter(|_| !is_first_redirect && !is_confirmed)
-            {
-                self.query_route(group);
+            let group = (pending.get_group()).filter(|_| !is_first_redirect && !is_confirmed);
+            let checks_paths = !is_region_trade(&pending.request)
+                || (group.is_some() && self.outbound_requests.trade_routing.admit_path_check(now));
+            if let Some(group) = group {
+                let routing = &self.outbound_requests.trade_routing;
+                let mut peers = self.routes.list_candidates(group);
+                peers.retain(|&mut peer| checks_paths || !routing.is_silent(now, peer));
+                self.query_replicas(group, &peers, checks_paths);
             }
-            if let Some(peer) = target {
+            if let Some(peer) = target.filter(|_| checks_paths) {
                 self.check_path(peer, Channel::Request);
             }
             match retransmit_time {
@@ -231,6 +235,7 @@ impl Context {
         id: RequestId,
         mut result: RequestResult,
     ) {
+        self.outbound_requests.trade_routing.record_response(from);
         if self.handle_missing_cut(from, id, &result) {
             return;
         }
@@ -330,6 +335,27 @@ impl Context {
         }
     }
 
+    /// Returns where the next copy of `pending` goes. The view lists a lost leader until its replacement,
+    /// so a search or a delivery starts at another replica, which leads or names the leader.
+    fn select_leader_target(&mut self, group: GroupId, pending: &PendingRequest) -> Option<NodeId> {
+        let (now, mut target) = (self.now.monotonic, self.routes.get_target(group)?);
+        let is_trade = is_region_trade(&pending.request);
+        let routing = &mut self.outbound_requests.trade_routing;
+        if is_trade && pending.attempt_count == 0 && routing.is_silent(now, target) {
+            let mut candidates = self.routes.list_candidates(group).into_iter();
+            target = (candidates.find(|&node| !routing.is_silent(now, node))).unwrap_or(target);
+        }
+        if pending.target != Some(target) {
+            if let Some(node) = pending.target.filter(|_| is_trade) {
+                routing.record_silence(now, node);
+            }
+            if is_trade || pending.requester == Requester::AccountLocator {
+                self.count_trade_request(target);
+            }
+        }
+        Some(target)
+    }
+
     pub(super) fn transmit_request(&mut self, id: RequestId) {
         let requests = &mut self.outbound_requests;
         if (requests.pending.get(&id))
@@ -345,7 +371,7 @@ impl Context {
         let target = match pending.destination {
             Destination::Local => Some(node),
             Destination::Node(target) => Some(target),
-            Destination::Leader(group) => self.routes.get_target(group),
+            Destination::Leader(group) => self.select_leader_target(group, &pending),
         };
         if target != pending.target {
             (pending.unanswered_count, pending.large_copy_number) = (0, None);
