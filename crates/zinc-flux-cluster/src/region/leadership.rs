@@ -205,6 +205,7 @@ impl Leadership {
         reply_to: ReplyTo,
         write: AnyRegionRequest,
     ) {
+        (self.server.closure_reporter).observe_request(context, reply_to, &write);
         if let Some(leases) = &mut self.leases {
             leases.observe_write(state, reply_to, &write);
         }

@@ -202,7 +202,6 @@ impl RegionServer {
         request: AnyRegionRequest,
     ) -> Option<AnyRegionRequest> {
         use AnyRegionRequest::{Peer, Public};
-        (self.closure_reporter).observe_request(context, reply_to, &request);
         match request {
             Peer(RegionPeerRequest::ReadInitialCut)
             | Public(
