@@ -17,8 +17,12 @@ pub struct CoreMetrics {
     pub committed_command_count: u64,
     /// Requests that this node refused because a queue was full.
     pub overloaded_request_count: u64,
-    /// Commands that were submitted to this node and refused for lack of credit.
+    /// Commands that were submitted to this node and refused for lack of credit or of CPU.
     pub not_admitted_command_count: u64,
+    /// Queries that this node sent in place of a large request whose response was overdue.
+    pub request_query_count: u64,
+    /// Large requests that it sent again, because a query found them missing.
+    pub missing_request_count: u64,
     /// How long commands waited at this node's leaders before their execution.
     pub queueing_delays: DurationHistogram,
     /// Frames sent, to regions on this node too.

@@ -61,6 +61,10 @@ pub enum FaultPath {
     CommandDeduplicated,
     /// A command that was not admitted was found not to have been executed.
     RefusalVerified,
+    /// A node asked its target about a large request, instead of repeating it.
+    LargeRequestQueried,
+    /// The target lacked that request, and got it again.
+    LargeRequestResent,
     /// An audit could not reach every region.
     AuditIncomplete,
     /// A linearizable read was compared with the acknowledged writes.

@@ -23,5 +23,5 @@ pub use coverage::{Coverage, FaultPath};
 pub use node::RecordDamage;
 pub use options::SimulationOptions;
 pub use scenario::{Outcome, Scenario, simulate_workload};
-pub use tasks::{Action, Flood};
+pub use tasks::{Action, Flood, SpreadFlood};
 pub use zone_loss::{ZoneLoss, ZoneLossMeasurement, ZoneLossSchedule};

@@ -14,6 +14,8 @@ pub struct SimulationOptions {
     pub tunings: Vec<Tuning>,
     /// Every node's limits on commands.
     pub admission: AdmissionConfig,
+    /// The time for which each executed command keeps its leader from running.
+    pub command_duration: Duration,
     /// Size limits of every node's log. The identity fields are ignored.
     pub storage: StorageConfig,
     /// Larger data of a snapshot is a blob in a node's store.
@@ -52,6 +54,7 @@ impl Default for SimulationOptions {
         Self {
             tunings: vec![Tuning::default()],
             admission: AdmissionConfig::default(),
+            command_duration: Duration::ZERO,
             storage: StorageConfig::new(0, 0),
             max_whole_snapshot_bytes: 1 << 20,
             sync_latency: Duration::from_micros(500),

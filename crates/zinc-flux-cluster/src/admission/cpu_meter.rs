@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::DurationHistogram;
+
 /// Timers that follow each other more closely share a turn on the CPU, and give one sample.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 /// A reading covers at least this time and this many samples.
@@ -24,6 +26,8 @@ pub(crate) struct CpuReading {
     pub timer_delay: Duration,
     /// The median age of the oldest work that waits for a slice.
     pub backlog_age: Duration,
+    /// The mean time for which the executed commands have waited in their regions' queues.
+    pub queueing_delay: Duration,
     /// Of the fast regions' recent ticks, for any reason.
     pub missed_tick_fraction: f64,
 }
@@ -36,6 +40,8 @@ pub(crate) struct CpuMeter {
     active_end_time: Duration,
     /// The delay of a timer, and the age of the backlog then.
     samples: Vec<[Duration; 2]>,
+    /// The sum and the count of the queueing delays at the previous reading.
+    queueing_totals: (Duration, u64),
     begun_tick_count: f64,
     missed_tick_count: f64,
 }
@@ -65,7 +71,12 @@ impl CpuMeter {
     }
 
     /// Records that the node runs with a backlog of `backlog_age`. Returns a reading if one is complete.
-    pub fn record_run(&mut self, now: Duration, backlog_age: Duration) -> Option<CpuReading> {
+    pub fn record_run(
+        &mut self,
+        now: Duration,
+        backlog_age: Duration,
+        queueing_delays: &DurationHistogram,
+    ) -> Option<CpuReading> {
         let timer_delay = now.checked_sub(self.due_time.take()?)?;
         if now < self.sample_time + SAMPLE_INTERVAL {
             return None;
@@ -86,7 +97,11 @@ impl CpuMeter {
         let missed_tick_fraction = self.missed_tick_count / tick_count;
         self.begun_tick_count *= TICK_COUNT_RETENTION;
         self.missed_tick_count *= TICK_COUNT_RETENTION;
+        let totals = (queueing_delays.get_sum(), queueing_delays.count_samples());
+        let (previous_sum, previous_count) = std::mem::replace(&mut self.queueing_totals, totals);
+        let command_count = (totals.1 - previous_count).max(1);
         Some(CpuReading {
+            queueing_delay: (totals.0 - previous_sum).div_f64(command_count as f64),
             timer_delay,
             backlog_age,
             missed_tick_fraction,
@@ -105,7 +120,7 @@ mod tests {
             let due_time = now + Duration::from_millis(gap_ms);
             meter.set_due_time(now, Some(due_time));
             now = due_time + Duration::from_millis(delay_ms);
-            meter.record_run(now, Duration::ZERO)
+            meter.record_run(now, Duration::ZERO, &DurationHistogram::default())
         });
         readings
             .map(|reading| reading.timer_delay.as_millis())

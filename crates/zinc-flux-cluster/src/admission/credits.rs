@@ -34,6 +34,8 @@ pub(crate) struct Ticket {
     region: RegionId,
     /// The flow's `admitted_cost` with this request.
     position: u64,
+    /// What it counts against the work limit.
+    work: Duration,
 }
 
 #[derive(Default)]
@@ -90,7 +92,7 @@ impl CreditTable {
             max_total_cost: config.max_total_cost,
             commit_allowance: Duration::ZERO,
             refused_command_count: 0,
-            work_limit: WorkLimit::default(),
+            work_limit: WorkLimit::new(config),
             callers: FxHashMap::default(),
             held_cost: 0,
             flow_count: 0,
@@ -166,9 +168,10 @@ impl CreditTable {
         commands: &CommandBatch,
         cost: usize,
     ) -> Result<Ticket, RequestError> {
-        (self.admit_request(now, region, commands.get_caller(), cost))
-            .inspect(|_| self.record_work(now, region, commands, cost))
-            .inspect_err(|_| self.record_refusals(commands.len()))
+        let mut ticket = (self.admit_request(now, region, commands.get_caller(), cost))
+            .inspect_err(|_| self.record_refusals(commands.len()))?;
+        ticket.work = self.record_work(now, region, commands, cost);
+        Ok(ticket)
     }
 
     /// Admits `commands` that another node has forwarded. Only the work limit applies to them.
@@ -180,13 +183,23 @@ impl CreditTable {
         cost: usize,
     ) -> Result<(), RequestError> {
         (self.check_work_limit(now, region, commands.get_caller()))
-            .inspect(|()| self.record_work(now, region, commands, cost))
-            .inspect_err(|_| self.work_limit.record_refusals(commands.len()))
+            .inspect_err(|_| self.work_limit.record_refusals(commands.len()))?;
+        // They have no ticket, and their origin's credit bounds their backlog.
+        let work = self.record_work(now, region, commands, cost);
+        self.work_limit.record_completion(work);
+        Ok(())
     }
 
-    fn record_work(&mut self, now: Duration, region: RegionId, batch: &CommandBatch, cost: usize) {
+    fn record_work(
+        &mut self,
+        now: Duration,
+        region: RegionId,
+        batch: &CommandBatch,
+        cost: usize,
+    ) -> Duration {
         let work = estimate_work(batch, cost);
         (self.work_limit).record_admission(now, region, batch.get_caller(), batch.len(), work);
+        work
     }
 
     fn record_refusals(&mut self, command_count: usize) {
@@ -235,6 +248,7 @@ impl CreditTable {
             cost,
             region,
             position: flow.admitted_cost,
+            work: Duration::ZERO,
         })
     }
 
@@ -245,6 +259,7 @@ impl CreditTable {
         flow.held_cost -= ticket.cost;
         caller.held_cost -= ticket.cost;
         self.held_cost -= ticket.cost;
+        self.work_limit.record_completion(ticket.work);
         if is_served {
             let max_delay = self.max_delay + self.commit_allowance;
             flow.recent_cost = flow.compute_recent_cost(now, max_delay) + ticket.cost as f64;

@@ -46,6 +46,11 @@ pub struct AdmissionConfig {
     pub min_credit: usize,
     /// What all callers together may have unanswered, and again queued at this node's leaders.
     pub max_total_cost: usize,
+    /// The CPU time of commands that a node admits per second however late it is. Refusing more could not
+    /// help, so the delay has another cause.
+    pub min_work_per_s: Duration,
+    /// How long a shortage of CPU counts as a burst, with the backlog that follows it.
+    pub max_burst_duration: Duration,
 }
 
 impl Default for AdmissionConfig {
@@ -55,6 +60,8 @@ impl Default for AdmissionConfig {
             min_slice_interval: Duration::from_micros(50),
             min_credit: 8 << 20,
             max_total_cost: 64 << 20,
+            min_work_per_s: Duration::from_millis(20),
+            max_burst_duration: Duration::from_secs(12),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! The limit is a rate, which follows the node's [readings](CpuReading). Admitted work is a debt that drains
 //! at that rate. The larger the recent share of a caller and of its flow, the less debt refuses them.
 //!
-//! Invariant: a node without a shortage has no limit, and no limit is below `MIN_RATE`.
+//! Invariant: a node without a shortage has no limit, and no limit is below `min_work_per_s`.
 //! See `journal/cpu-shortage.md`.
 
 use std::hash::BuildHasher;
@@ -12,28 +12,30 @@ use std::time::Duration;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use zinc_flux_ledger::RegionId;
 
+use super::AdmissionConfig;
 use super::cpu_meter::CpuReading;
 
 /// A late node works in larger batches, so its queues end a burst sooner than refusals would. It may
-/// have these delays for `MAX_BURST_DURATION`. Beyond them, timeouts cause further work.
+/// have these delays for `max_burst_duration`. Beyond them, timeouts cause further work.
 const MAX_BURST_TIMER_DELAY: Duration = Duration::from_millis(50);
 const MAX_BURST_BACKLOG_AGE: Duration = Duration::from_millis(400);
-/// It covers a burst and the backlog that follows. It returns at half the rate at which it is used.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(12);
 /// The delays that a node may have for longer.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(20);
 const MAX_BACKLOG_AGE: Duration = Duration::from_millis(100);
+/// Credits keep a flood below this, unless its commands take far longer than their cost suggests.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(400);
 /// A node that exceeds both of these misses ticks for lack of CPU. The first alone may be due to its
 /// host, and the second to a busy thread that serves every tick.
 const MAX_MISSED_TICK_FRACTION: f64 = 0.04;
 const MAX_TICKING_TIMER_DELAY: Duration = Duration::from_micros(1500);
-/// In cores. Refusing more could not help, so another cause has made the node late.
-const MIN_RATE: f64 = 0.02;
-/// A higher rate is no limit.
+/// A higher rate, in cores, is no limit.
 const MAX_RATE: f64 = 16.0;
-/// A reading multiplies the rate by this power of the pressure, within `RATE_FACTORS`.
+/// A reading multiplies the rate by this power of the pressure, within the following bounds.
 const PRESSURE_EXPONENT: f64 = -0.2;
-const RATE_FACTORS: (f64, f64) = (0.6, 1.6);
+const MIN_RATE_FACTOR: f64 = 0.3;
+const MAX_RATE_FACTOR: f64 = 1.6;
+/// The upper bound while the node misses ticks.
+const MAX_CAUTIOUS_RATE_FACTOR: f64 = 1.1;
 /// The most debt, as the time in which it drains.
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(200);
 /// A limit ends after this time without a refusal, or without a reading.
@@ -62,18 +64,21 @@ struct Limit {
 /// The commands since the previous reading.
 #[derive(Default)]
 struct Traffic {
-    work: Duration,
+    finished_work: Duration,
     admitted_count: u64,
     refused_count: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct WorkLimit {
+    /// In cores.
+    min_rate: f64,
+    max_burst_duration: Duration,
     limit: Option<Limit>,
     reading_time: Duration,
     traffic: Traffic,
     was_late: bool,
-    /// The used part of `MAX_BURST_DURATION`, of which up to twice as much is counted.
+    /// How long the shortage has lasted, up to twice `max_burst_duration`. It falls half as fast as it rises.
     burst_duration: Duration,
 }
 
@@ -81,7 +86,28 @@ fn hash_flow(region: RegionId, caller: &str) -> [u64; 2] {
     [None, Some(region)].map(|region| FxBuildHasher.hash_one((caller, region)))
 }
 
+fn compute_rate_factor(reading: CpuReading, pressure: f64) -> f64 {
+    let mut factor = pressure.powf(PRESSURE_EXPONENT);
+    if pressure > 1.0 {
+        // The commands that already wait take their part of the capacity.
+        factor /= 1.0 + reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY);
+    }
+    let max_factor = match reading.missed_tick_fraction > MAX_MISSED_TICK_FRACTION {
+        true => MAX_CAUTIOUS_RATE_FACTOR,
+        false => MAX_RATE_FACTOR,
+    };
+    factor.clamp(MIN_RATE_FACTOR, max_factor)
+}
+
 impl WorkLimit {
+    pub fn new(config: &AdmissionConfig) -> Self {
+        Self {
+            min_rate: config.min_work_per_s.as_secs_f64(),
+            max_burst_duration: config.max_burst_duration,
+            ..Self::default()
+        }
+    }
+
     /// Returns the delay after which `caller` should retry, if its commands for `region` are refused.
     pub fn find_retry_delay(
         &self,
@@ -105,7 +131,6 @@ impl WorkLimit {
         command_count: usize,
         work: Duration,
     ) {
-        self.traffic.work += work;
         self.traffic.admitted_count += command_count as u64;
         if let Some(limit) = &mut self.limit {
             // One large request must not shut out the other callers.
@@ -116,6 +141,11 @@ impl WorkLimit {
             }
             limit.total_usage_s += work.as_secs_f64();
         }
+    }
+
+    /// Records that admitted commands, which took the CPU time `work`, have their response.
+    pub fn record_completion(&mut self, work: Duration) {
+        self.traffic.finished_work += work;
     }
 
     pub fn record_refusals(&mut self, command_count: usize) {
@@ -137,13 +167,15 @@ impl WorkLimit {
             .timer_delay
             .div_duration_f64(MAX_TICKING_TIMER_DELAY))
         .min(reading.missed_tick_fraction / MAX_MISSED_TICK_FRACTION);
-        let pressure = tick_pressure.max(compute_pressure(MAX_TIMER_DELAY, MAX_BACKLOG_AGE));
+        let pressure = tick_pressure
+            .max(compute_pressure(MAX_TIMER_DELAY, MAX_BACKLOG_AGE))
+            .max(reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY));
         let is_short = (is_refusing || pressure > 1.0) && elapsed < MAX_READING_DURATION;
         self.burst_duration = match is_short {
-            true => (self.burst_duration + elapsed).min(2 * MAX_BURST_DURATION),
+            true => (self.burst_duration + elapsed).min(2 * self.max_burst_duration),
             false => self.burst_duration.saturating_sub(elapsed / 2),
         };
-        match self.burst_duration < MAX_BURST_DURATION {
+        match self.burst_duration < self.max_burst_duration {
             true => compute_pressure(MAX_BURST_TIMER_DELAY, MAX_BURST_BACKLOG_AGE),
             false => pressure,
         }
@@ -156,13 +188,13 @@ impl WorkLimit {
         (self.limit).take_if(|limit| now >= limit.expiry_time || limit.rate > MAX_RATE);
         let is_refusing = self.limit.is_some() && traffic.refused_count > 0;
         let pressure = self.update_pressure(reading, elapsed, is_refusing);
-        let admitted_rate = traffic.work.div_duration_f64(elapsed);
+        let finished_rate = traffic.finished_work.div_duration_f64(elapsed);
         let is_late = pressure > 1.0;
         let was_late = std::mem::replace(&mut self.was_late, is_late);
         let limit = match &mut self.limit {
             Some(limit) => limit,
             None if is_late && was_late => self.limit.insert(Limit {
-                rate: admitted_rate,
+                rate: finished_rate,
                 drain_time: now,
                 expiry_time: now,
                 retry_delay: MIN_RETRY_DELAY,
@@ -172,11 +204,12 @@ impl WorkLimit {
             None => return,
         };
         if is_late {
-            limit.rate = limit.rate.min(admitted_rate);
+            // While a backlog drains, this is the capacity, so the decreases do not compound.
+            limit.rate = finished_rate;
         }
         if is_late || is_refusing {
-            let factor = (pressure.powf(PRESSURE_EXPONENT)).clamp(RATE_FACTORS.0, RATE_FACTORS.1);
-            limit.rate = MIN_RATE.max(limit.rate * factor);
+            let factor = compute_rate_factor(reading, pressure);
+            limit.rate = self.min_rate.max(limit.rate * factor);
             limit.expiry_time = now + LIMIT_LIFETIME + elapsed.min(MAX_READING_DURATION);
         }
         limit.retry_delay = match traffic.refused_count > MAX_REFUSAL_RATIO * traffic.admitted_count
@@ -224,7 +257,10 @@ mod tests {
 
     impl Node {
         fn new() -> Self {
-            let (limit, now) = (WorkLimit::default(), Duration::from_secs(100));
+            let (limit, now) = (
+                WorkLimit::new(&AdmissionConfig::default()),
+                Duration::from_secs(100),
+            );
             Self { limit, now }
         }
 
@@ -245,12 +281,13 @@ mod tests {
                         self.limit.record_refusals(count);
                     } else {
                         (self.limit).record_admission(self.now, region, caller, count, work);
+                        self.limit.record_completion(work);
                         admitted_step_counts[index] += interval;
                     }
                 }
                 if step % READING_STEP_COUNT == 0 {
-                    let rate =
-                        (self.limit.traffic.work).div_duration_f64(STEP * READING_STEP_COUNT);
+                    let rate = (self.limit.traffic.finished_work)
+                        .div_duration_f64(STEP * READING_STEP_COUNT);
                     self.limit.update_limit(self.now, read_node(rate));
                 }
             }

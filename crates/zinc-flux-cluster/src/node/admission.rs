@@ -9,7 +9,13 @@ impl NodeCore {
     /// Records that the node has run. A node without commands is not measured.
     pub(super) fn measure_cpu_delays(&mut self) {
         let (now, meter) = (self.context.now.monotonic, &mut self.context.cpu_meter);
-        if let Some(reading) = meter.record_run(now, self.context.slices.get_backlog_age()) {
+        let backlog_age = self.context.slices.get_backlog_age();
+        if let Some(mut reading) =
+            meter.record_run(now, backlog_age, &self.context.metrics.queueing_delays)
+        {
+            // Commands also wait for slow disks.
+            let allowance = self.context.get_commit_allowance();
+            reading.queueing_delay = reading.queueing_delay.saturating_sub(allowance);
             (self.get_credits().lock_table().work_limit).update_limit(now, reading);
         }
         if self.context.cpu_meter.is_active(now) {

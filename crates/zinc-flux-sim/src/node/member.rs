@@ -173,6 +173,8 @@ impl Member {
             (FaultPath::AccountEvicted, metrics.evicted_account_count),
             (FaultPath::RetentionLimited, metrics.retention_limit_count),
             (FaultPath::AccountLoaded, metrics.loaded_account_count),
+            (FaultPath::LargeRequestQueried, metrics.request_query_count),
+            (FaultPath::LargeRequestResent, metrics.missing_request_count),
             (FaultPath::LeaseResumed, metrics.resumed_lease_count),
             (FaultPath::LeaseRevoked, metrics.revoked_lease_count),
             (FaultPath::RecordRefused, metrics.refused_record_count),

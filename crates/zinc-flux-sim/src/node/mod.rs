@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub is_paused: bool,
     /// The remaining pauses of each `cpu_steal` fault.
     pub steal_pauses: Vec<Peekable<StealPauses>>,
+    /// Until then, the CPU is busy with the commands of the previous step.
+    busy_end_time: Duration,
     /// False for a spare that the operator has not added.
     pub has_started: bool,
     /// Whether the process that is shutting down is followed by another.
@@ -66,6 +68,7 @@ impl Node {
             process: None,
             is_paused: false,
             steal_pauses: Vec::new(),
+            busy_end_time: Duration::ZERO,
             has_started: false,
             is_restarting: false,
             crash_restart_time: Duration::MAX,
@@ -109,7 +112,9 @@ impl Node {
             self.input_count += 1;
         }
         loop {
-            let mut time = self.get_next_event_time(environment).max(self.context.time);
+            let mut time = (self.get_next_event_time(environment))
+                .max(self.context.time)
+                .max(self.busy_end_time);
             while time < end
                 && let Some(pause_end) = self.find_pause_end(environment, time)
             {
@@ -121,6 +126,7 @@ impl Node {
             }
             self.context.time = time;
             let _span = tracing::error_span!("node", index = self.context.index, ?time).entered();
+            let previous_work = self.measure_command_work(environment);
             while let Some(entry) = self
                 .inputs
                 .first_entry()
@@ -150,7 +156,19 @@ impl Node {
             } else if self.crash_restart_time <= time {
                 self.start_process(environment);
             }
+            let work = self.measure_command_work(environment);
+            self.busy_end_time = time + work.saturating_sub(previous_work);
         }
+    }
+
+    /// Returns the CPU time of all commands that the process has executed.
+    fn measure_command_work(&self, environment: &Environment) -> Duration {
+        let duration = environment.options.command_duration;
+        let core = self.get_core().filter(|_| !duration.is_zero());
+        duration
+            * core.map_or(0, |core| {
+                core.get_metrics().queueing_delays.count_samples() as u32
+            })
     }
 
     /// Returns the end of a `cpu_steal` pause that covers `time`, and drops the pauses before it.

@@ -10,10 +10,12 @@ use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::StopMode;
 
 use super::accounts::run_contests;
+use super::cpu_shortage::run_spread_flood;
 use super::keys::{check_keys, send_large_reads};
+use super::large_requests::send_large_requests;
 use crate::node::{Core, Input, Node, PhysicsFault};
 use crate::simulation::Simulation;
-use crate::{FaultPath, RecordDamage, ZoneLoss};
+use crate::{FaultPath, RecordDamage, SpreadFlood, ZoneLoss};
 
 /// Something that an operator or a host does during a scenario.
 #[derive(Clone, Debug)]
@@ -42,6 +44,10 @@ pub enum Action {
     HangPhysics(RegionId, Duration),
     /// Sends this many reads of a large value, from a client whose clock is ahead by the duration.
     SendLargeReads(RegionId, Duration, u32),
+    /// Sends large commands through random nodes for the duration. One that fails fails the run.
+    SendLargeRequests(RegionId, Duration),
+    /// Waits a second, floods all regions, and checks ticks, goodput and recovery.
+    FloodRegions(SpreadFlood),
     /// Sends commands for the duration, and checks that their keys are accepted and retained.
     CheckKeys(RegionId, Duration),
     /// Until the load ends, creates accounts in several regions at once, carries them and looks them up.
@@ -98,6 +104,10 @@ impl Action {
             Self::SendLargeReads(region, ahead, read_count) => {
                 send_large_reads(simulation, region, ahead, read_count).await
             }
+            Self::SendLargeRequests(region, duration) => {
+                send_large_requests(simulation, region, duration).await
+            }
+            Self::FloodRegions(flood) => run_spread_flood(simulation, flood).await,
             Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
             Self::ContestAccounts => simulation.spawn_task(run_contests(simulation.clone())),
             Self::LoseZone(ref loss) => loss.perform(simulation).await,

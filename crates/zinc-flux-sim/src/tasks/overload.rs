@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use zinc_flux_cluster::{
-    AdmissionConfig, RegionRequest, RegionResponse, RequestError, estimate_command_cost,
+    AdmissionConfig, NodeId, RegionRequest, RegionResponse, RequestError, estimate_command_cost,
 };
 use zinc_flux_ledger::{Command, CommandError, Operation, RegionId};
 
@@ -17,8 +17,9 @@ use super::keys::create_command;
 use crate::FaultPath;
 use crate::simulation::Simulation;
 
-const FLOOD_CALLER: &str = "flood";
+pub(super) const FLOOD_CALLER: &str = "flood";
 const BATCH_COMMAND_COUNT: usize = 8;
+const INITIAL_REQUEST_COUNT: u32 = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Without faults, the backlog has drained this long after the flood's last request.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -47,6 +48,8 @@ impl Flood {
         min_slice_interval: Duration::from_millis(8),
         min_credit: 64 << 10,
         max_total_cost: 1 << 20,
+        min_work_per_s: Duration::from_millis(20),
+        max_burst_duration: Duration::from_secs(12),
     };
 
     fn get_end(&self) -> Duration {
@@ -54,7 +57,7 @@ impl Flood {
     }
 }
 
-fn create_put(simulation: &Simulation, caller: &str, value: &'static [u8]) -> Command {
+pub(super) fn create_put(simulation: &Simulation, caller: &str, value: &'static [u8]) -> Command {
     let put = Operation::Put {
         account: None,
         key: FLOOD_CALLER.to_owned(),
@@ -67,13 +70,14 @@ fn create_put(simulation: &Simulation, caller: &str, value: &'static [u8]) -> Co
     }
 }
 
-async fn submit_commands(
+pub(super) async fn submit_commands(
     simulation: &Simulation,
+    node: NodeId,
     region: RegionId,
     commands: Vec<Command>,
 ) -> Result<RegionResponse, RequestError> {
     let request = RegionRequest::ExecuteCommands(commands);
-    (simulation.submit_region_request(simulation.choose_node(), region, request)).await
+    (simulation.submit_region_request(node, region, request)).await
 }
 
 pub(crate) async fn run_flood(simulation: &Simulation, flood: Flood) {
@@ -87,15 +91,21 @@ pub(crate) async fn run_flood(simulation: &Simulation, flood: Flood) {
         send_requests(simulation, flood),
         check_latency(
             simulation,
-            flood,
+            flood.max_latency,
             "other",
             flood.region,
             flood_times.clone()
         ),
-        check_latency(simulation, flood, FLOOD_CALLER, other_region, flood_times),
         check_latency(
             simulation,
-            flood,
+            flood.max_latency,
+            FLOOD_CALLER,
+            other_region,
+            flood_times
+        ),
+        check_latency(
+            simulation,
+            flood.max_latency,
             FLOOD_CALLER,
             flood.region,
             recovery_time..recovery_time + 10 * PROBE_INTERVAL
@@ -119,10 +129,12 @@ async fn send_requests(simulation: &Simulation, flood: Flood) -> Vec<Command> {
     let interval = Flood::ADMISSION.min_slice_interval / flood.overload_factor;
     let (refused_commands, executed_count) = (RefCell::new(Vec::new()), Cell::new(0));
     let requests = (0..capacity as u32 * flood.overload_factor).map(async |index| {
-        simulation.sleep_until(flood.start + interval * index).await;
+        // The first requests arrive together, because only a region with a backlog waits for slices.
+        let delay = interval * index.saturating_sub(INITIAL_REQUEST_COUNT);
+        simulation.sleep_until(flood.start + delay).await;
         let commands = Vec::from_iter((0..BATCH_COMMAND_COUNT).map(|_| create_command()));
         let first_command = commands[0].clone();
-        match submit_commands(simulation, flood.region, commands).await {
+        match submit_commands(simulation, simulation.choose_node(), flood.region, commands).await {
             Ok(_) if simulation.get_run_time() <= flood.get_end() => {
                 executed_count.update(|count| count + 1)
             }
@@ -143,20 +155,21 @@ async fn send_requests(simulation: &Simulation, flood: Flood) -> Vec<Command> {
 }
 
 /// Checks that each command of `caller` to `region` during `times` is executed within `max_latency`.
-async fn check_latency(
+pub(super) async fn check_latency(
     simulation: &Simulation,
-    flood: Flood,
+    max_latency: Option<Duration>,
     caller: &str,
     region: RegionId,
     times: std::ops::Range<Duration>,
 ) {
-    let Some(max_latency) = flood.max_latency else {
+    let Some(max_latency) = max_latency else {
         return;
     };
     simulation.sleep_until(times.start).await;
     while times.contains(&simulation.get_run_time()) {
         let response = submit_commands(
             simulation,
+            simulation.choose_node(),
             region,
             vec![create_put(simulation, caller, b"probe")],
         );
@@ -172,14 +185,25 @@ async fn check_latency(
 }
 
 /// Sends the key of each of `commands` with other operations, which fails if the region has executed it.
-async fn check_refusals(simulation: &Simulation, region: RegionId, commands: Vec<Command>) {
+pub(super) async fn check_refusals(
+    simulation: &Simulation,
+    region: RegionId,
+    commands: Vec<Command>,
+) {
     for commands in commands.chunks(4 * BATCH_COMMAND_COUNT) {
         let commands = Vec::from_iter(commands.iter().map(|command| Command {
             key: command.key,
             ..create_put(simulation, FLOOD_CALLER, b"second")
         }));
         let results = loop {
-            match submit_commands(simulation, region, commands.clone()).await {
+            match submit_commands(
+                simulation,
+                simulation.choose_node(),
+                region,
+                commands.clone(),
+            )
+            .await
+            {
                 Ok(RegionResponse::Commands(results)) => break results,
                 _ => simulation.sleep(PROBE_INTERVAL).await,
             }

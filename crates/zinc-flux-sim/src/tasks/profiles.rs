@@ -97,7 +97,9 @@ impl Profile<'_> {
     }
 
     async fn put_entry(&mut self, key: &str, rng: &mut Rng) -> Option<()> {
-        let mut value = vec![0; rng.usize(..200)];
+        // A forwarding node repeats a request with a large value only after a query.
+        let max_bytes = if rng.u8(..4) == 0 { 2000 } else { 200 };
+        let mut value = vec![0; rng.usize(..max_bytes)];
         rng.fill(&mut value);
         let put = Operation::Put {
             account: Some(self.account),

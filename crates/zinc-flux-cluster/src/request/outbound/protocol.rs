@@ -304,6 +304,7 @@ impl Context {
                 .take_if(|number| *number < attempt_number))
             .is_some()
         {
+            self.metrics.missing_request_count += 1;
             self.transmit_request(id);
         }
     }
@@ -400,6 +401,7 @@ impl Context {
             pending.outstanding_count += u32::from(local_request.is_some());
         } else if let Some(peer) = target.filter(|_| pending.large_copy_number.is_some()) {
             let attempt_number = pending.attempt_count;
+            self.metrics.request_query_count += 1;
             self.send_request_message(peer, &RequestMessage::Query { id, attempt_number });
         } else if let Some(peer) = target {
             pending.outstanding_count += 1;
