@@ -25,6 +25,8 @@ pub(super) struct RegionMeter {
     pub min_command_load: f64,
     /// The smoothed duration of one tick; zero until a leader has reported one.
     tick_cost: Duration,
+    /// The tick periods of the previous two rounds.
+    previous_periods: [Duration; 2],
     /// The commands per second since the previous round.
     pub latest_command_rate: Option<f64>,
     commands_per_s: Option<f64>,
@@ -84,17 +86,66 @@ impl RegionMeter {
     }
 
     fn update_demand(&mut self, status: &RegionStatus, tick_cost: Duration) {
+        let period = status.tick_rate.get_period();
+        // A long tick may take many steps, so its cost would overstate the load of a region that has
+        // woken. The first report at the new rate may still include such ticks.
+        let has_woken = status.wake_state.is_some()
+            && self
+                .previous_periods
+                .iter()
+                .any(|&previous| previous > period);
+        self.previous_periods = [self.previous_periods[1], period];
         // A new leader reports no cost before its first tick.
         if !tick_cost.is_zero() {
-            let previous_cost_s = self.is_measured().then_some(self.tick_cost.as_secs_f64());
+            let previous_cost_s =
+                (self.is_measured() && !has_woken).then_some(self.tick_cost.as_secs_f64());
             self.tick_cost =
                 Duration::from_secs_f64(smooth_value(previous_cost_s, tick_cost.as_secs_f64()));
         }
         let value_count = u64::from(status.cell_count) * u64::from(status.quantity_count);
         let state_bytes = value_count * size_of::<u64>() as u64
             + u64::from(status.account_count) * BYTES_PER_ACCOUNT;
-        let period = status.tick_rate.get_period();
         let load = self.tick_cost.div_duration_f64(period) + self.command_load;
         self.demand = Demand::for_region(period, self.tick_cost, load, state_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::{RegionDefinition, RegionId, RegionState, TickRate, WakeRates};
+
+    use super::*;
+
+    #[test]
+    fn woken_region_is_not_charged_for_its_long_ticks() {
+        let [empty_rate, occupied] = [0.1, 50.0].map(|hz| TickRate::from_hz(hz).unwrap());
+        let definition = RegionDefinition {
+            id: RegionId(0),
+            cell_count: 1,
+            tick_rate: empty_rate,
+            quantities: Vec::new(),
+            links: Vec::new(),
+            host_parameters: Default::default(),
+        };
+        let mut state = RegionState::new(&definition, Default::default()).unwrap();
+        state.import_wake_rates(WakeRates {
+            occupied,
+            neighboring: None,
+            idle_timeout_s: None,
+        });
+        let (mut status, mut meter) = (RegionStatus::from_follower(&state), RegionMeter::default());
+        let reports = [
+            (empty_rate, 10),
+            (occupied, 5),
+            (occupied, 1),
+            (occupied, 6),
+        ];
+        let loads_percent = reports.map(|(tick_rate, cost_ms)| {
+            (status.tick_rate, status.tick_cost) = (tick_rate, Duration::from_millis(cost_ms));
+            meter.record_status(&status);
+            (meter.demand.load * 100.0).round()
+        });
+        // The last report is smoothed again.
+        assert_eq!(loads_percent, [0.0, 25.0, 5.0, 10.0]);
     }
 }
