@@ -21,6 +21,7 @@ use crate::message::{ClusterView, RegionStatus, ReplicaNodes, ShardId};
 
 /// A node is live for this long after a report.
 pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
+const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct NodeObservation {
@@ -320,6 +321,17 @@ impl Observations {
         self.get_region_status(group).map_or(0.0, |status| {
             status.tick_cost.as_secs_f64() * status.tick_rate.get_hz()
         })
+    }
+
+    /// Returns whether the fast ticks of most leaders commit after over [`MAX_TICK_DELAY`], as without spare CPU.
+    pub fn is_median_node_late(&self) -> bool {
+        let get_delay = |&node| Some(self.get_live_report(node)?.delays.tick?.sustained);
+        let delays = self.nodes.keys().filter_map(get_delay);
+        2 * delays
+            .clone()
+            .filter(|&delay| delay > MAX_TICK_DELAY)
+            .count()
+            > delays.count()
     }
 
     pub fn has_hung_disk(&self, node: NodeId) -> bool {

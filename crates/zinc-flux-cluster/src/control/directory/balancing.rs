@@ -33,7 +33,7 @@ const MIN_EVACUATION_COUNT: usize = 128;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 /// The time after a placement change for which a region keeps the cost of its commands.
-const COST_MEASUREMENT_DELAY: Duration = Duration::from_secs(15);
+const COST_MEASUREMENT_DELAY: Duration = Duration::from_secs(8);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
@@ -112,6 +112,8 @@ impl Balancer {
             if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
                 self.catch_up_end_time = now + CATCH_UP_PAUSE;
             }
+        } else {
+            self.surge.await_launch();
         }
         now >= self.catch_up_end_time
     }
@@ -251,11 +253,13 @@ impl Balancer {
             let group = GroupId(id.0);
             if let Some(status) = observations.get_region_status(group) {
                 let meter = self.meters.entry(id).or_default();
-                meter.count_commands(now, status);
+                let leader = observations.get_leader(group);
+                let report_time = leader.and_then(|leader| observations.get_report_time(leader));
+                meter.count_commands(report_time.unwrap_or(now), status);
                 if let Some(rate) = meter.latest_command_rate {
                     *total_rate.get_or_insert(0.0) += rate;
                 }
-                regions.push((id, observations.get_leader(group), &region.nodes, status));
+                regions.push((id, leader, &region.nodes, status));
             }
         }
         if let Some(rate) = total_rate {
@@ -267,17 +271,22 @@ impl Balancer {
         let costs = &mut self.command_costs;
         costs.begin_round(view.iter_members().map(|(node, _)| node), observations);
         for &(id, leader, nodes, status) in &regions {
-            let rate = self.meters.entry(id).or_default().update_command_rate();
-            if let Some(leader) = leader {
+            let meter = self.meters.entry(id).or_default();
+            meter.update_command_rate();
+            if let Some((leader, rate)) = leader.zip(meter.latest_command_rate) {
                 costs.add_region(leader, nodes, rate, status.tick_rate.get_hz());
             }
         }
+        costs.finish_round();
+        // A node that lacks CPU is also busy while it is preempted, and more leaders would need more CPU.
+        let is_late = observations.is_median_node_late();
         for (id, leader, ..) in regions {
             // The busy time of a new leader reflects the region only after some rounds.
             let has_moved = (self.change_times.get(&GroupId(id.0)))
                 .is_some_and(|&time| now < time + COST_MEASUREMENT_DELAY);
             let cost = leader.and_then(|leader| costs.compute_cost(leader));
-            (self.meters.entry(id).or_default()).price_commands(cost.filter(|_| !has_moved));
+            (self.meters.entry(id).or_default())
+                .price_commands(cost.filter(|_| !has_moved && !is_late));
         }
     }
 

@@ -15,9 +15,8 @@ use crate::message::ClusterView;
 /// The groups that may be moving per live machine, or the minimum.
 const REPAIRS_PER_MACHINE: usize = 32;
 const MIN_REPAIR_LIMIT: usize = 1024;
-/// The limit is divided by this while the median node's ticks are later than [`MAX_TICK_DELAY`].
+/// The limit is divided by this while the median node's ticks are late.
 const LATE_DIVISOR: usize = 8;
-const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 /// A move that has taken longer no longer counts.
 const MAX_REPAIR_DURATION: Duration = Duration::from_secs(10);
 
@@ -35,14 +34,8 @@ pub(super) fn count_permitted_repairs(
         return None;
     }
     nodes.retain(|&node| observations.get_live_report(node).is_some());
-    let get_delay = |&node| Some(observations.get_live_report(node)?.delays.tick?.sustained);
-    let delays = Vec::from_iter(nodes.iter().filter_map(get_delay));
-    let late_count = delays
-        .iter()
-        .filter(|&&delay| delay > MAX_TICK_DELAY)
-        .count();
     let mut limit = MIN_REPAIR_LIMIT.max(REPAIRS_PER_MACHINE * topology.count_machines(nodes));
-    if 2 * late_count > delays.len() {
+    if observations.is_median_node_late() {
         limit /= LATE_DIVISOR;
     }
     let moving_groups = changes.filter(|&(group, time)| {

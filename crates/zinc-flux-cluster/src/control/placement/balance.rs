@@ -16,6 +16,9 @@ const MIN_LOAD_GAP: f64 = 0.25;
 pub(super) const MIN_RELATIVE_GAP: f64 = 0.25;
 /// Nodes whose loads differ by fewer cores are equally good targets.
 const MAX_IDLE_LOAD: f64 = 0.02;
+/// The total load of a node that follows a fast region, and the most at which it is still a good target.
+const MIN_AWAKE_LOAD: f64 = 0.002;
+const MAX_FOLLOWER_LOAD: f64 = 0.1;
 /// The load, in cores, at which a region or a node delays its own ticks.
 pub(in crate::control) const HIGH_LOAD: f64 = 0.5;
 
@@ -160,16 +163,19 @@ impl Planner<'_> {
         self.iter_eligible_nodes().filter(|(_, load)| !load.is_slow)
     }
 
-    /// Returns a node that leads less than `max_load`, on the machine with the least load.
+    /// Returns a node that leads less than `max_load`, on the machine with the least load. It prefers one that
+    /// already wakes in each frame as a follower, because packing would empty a further replica set again.
     fn find_idle_node(&self, max_load: f64) -> Option<NodeId> {
         let candidates = self
             .iter_targets()
             .filter(|(_, load)| load.demand.load < max_load);
         let rank_node = |&(node, load): &(NodeId, &NodeLoad)| {
-            let is_busy = load.heavy_replica_count > 0 || load.total_load > MAX_IDLE_LOAD;
+            let is_busy = load.heavy_replica_count > 0 || load.total_load > MAX_FOLLOWER_LOAD;
+            let is_asleep = load.total_load < MIN_AWAKE_LOAD;
             // The bits of non-negative floats have the same order as their values.
             (
                 is_busy,
+                is_asleep,
                 self.rank_machine(node),
                 load.demand.load.max(0.0).to_bits(),
             )

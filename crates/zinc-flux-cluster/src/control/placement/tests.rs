@@ -22,6 +22,7 @@ struct Scenario {
     dead_nodes: Vec<NodeId>,
     slow_nodes: Vec<NodeId>,
     max_evacuation_count: usize,
+    max_repair_count: usize,
 }
 
 impl Scenario {
@@ -40,6 +41,7 @@ impl Scenario {
             dead_nodes: Vec::new(),
             slow_nodes: Vec::new(),
             max_evacuation_count: usize::MAX,
+            max_repair_count: usize::MAX,
         };
         for node in 0..node_count {
             scenario.add_node(node, node / nodes_per_machine, node / nodes_per_rack);
@@ -156,7 +158,9 @@ impl Scenario {
             fallback_nodes: Vec::new(),
             awaits_nodes: false,
         };
-        planner.plan_repairs(&Vec::from_iter(repairs), &limits);
+        let mut repairs = Vec::from_iter(repairs);
+        planner.postpone_repairs(&mut repairs, self.max_repair_count);
+        planner.plan_repairs(&repairs, &limits);
     }
 
     fn run_until_stable(&mut self) {

@@ -23,17 +23,20 @@ const MAX_COMMAND_COST: Duration = Duration::from_micros(200);
 struct NodeMeter {
     /// The time of the latest report, and its busy time.
     sample: Option<(Duration, Duration)>,
-    /// The smoothed fraction of one core.
-    load: Option<f64>,
+    /// The fraction of one core since the previous sample, if this round has a new one.
+    latest_load: Option<f64>,
     /// The work of this round, in led commands per second.
-    work: f64,
+    latest_work: f64,
+    /// Both are smoothed alike, so that their ratio stays correct when a region comes or goes.
+    load: Option<f64>,
+    work: Option<f64>,
 }
 
 #[derive(Default)]
 pub(super) struct CommandCosts(FxHashMap<NodeId, NodeMeter>);
 
 impl CommandCosts {
-    /// Takes the latest reports of `nodes`, and forgets the work of the previous round.
+    /// Takes the latest reports of `nodes`.
     pub fn begin_round(
         &mut self,
         nodes: impl Iterator<Item = NodeId>,
@@ -50,9 +53,9 @@ impl CommandCosts {
                 && let Some(busy_time) = sample.1.checked_sub(previous.1)
             {
                 let load = busy_time.div_duration_f64(sample.0 - previous.0).min(1.0);
-                meter.load = Some(smooth_value(meter.load, load * CPU_TIME_PER_BUSY_TIME));
+                meter.latest_load = Some(load * CPU_TIME_PER_BUSY_TIME);
             }
-            self.0.insert(node, NodeMeter { work: 0.0, ..meter });
+            self.0.insert(node, meter);
         }
     }
 
@@ -75,15 +78,27 @@ impl CommandCosts {
             .chain([(&leader, 1.0)])
         {
             if let Some(meter) = self.0.get_mut(node) {
-                meter.work += share * (commands_per_s + COMMANDS_PER_TICK * tick_hz);
+                meter.latest_work += share * (commands_per_s + COMMANDS_PER_TICK * tick_hz);
             }
         }
     }
 
-    /// Returns the time that `leader` takes for a command, once all regions have been added.
+    /// Smooths the measurements, once all regions have been added.
+    pub fn finish_round(&mut self) {
+        for meter in self.0.values_mut() {
+            let work = std::mem::take(&mut meter.latest_work);
+            if let Some(load) = meter.latest_load.take() {
+                meter.load = Some(smooth_value(meter.load, load));
+                meter.work = Some(smooth_value(meter.work, work));
+            }
+        }
+    }
+
+    /// Returns the time that `leader` takes for a command.
     pub fn compute_cost(&self, leader: NodeId) -> Option<Duration> {
-        let meter = self.0.get(&leader).filter(|meter| meter.work > 0.0)?;
-        let cost_s = (meter.load? / meter.work).min(MAX_COMMAND_COST.as_secs_f64());
+        let meter = self.0.get(&leader)?;
+        let work = meter.work.filter(|&work| work > 0.0)?;
+        let cost_s = (meter.load? / work).min(MAX_COMMAND_COST.as_secs_f64());
         Some(Duration::from_secs_f64(cost_s).max(MIN_COMMAND_COST))
     }
 }

@@ -79,3 +79,21 @@ impl MoveBudget {
         self.spent_count = (self.spent_count + move_count as f64).min(self.capacity as f64);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_continues_the_budget_of_the_last_minute() {
+        let (mut changes, start_time) = (RecentChanges::default(), Duration::from_secs(100));
+        changes.record_changes(Duration::ZERO, (0..90).map(GroupId));
+        changes.record_changes(Duration::from_secs(50), (90..140).map(GroupId));
+        let mut budget =
+            MoveBudget::with_spent_moves(start_time, changes.iter_changes(start_time).count());
+        for (elapsed_s, expected_count) in [(0, 70), (15, 100), (60, 120)] {
+            budget.refill(start_time + Duration::from_secs(elapsed_s), 120);
+            assert_eq!(budget.count_remaining_moves(), expected_count);
+        }
+    }
+}

@@ -24,6 +24,11 @@ pub(super) struct SurgeDetector {
 }
 
 impl SurgeDetector {
+    /// Records that the world has not started, so that its first commands are a launch.
+    pub fn await_launch(&mut self) {
+        self.rates = [0.0; ROUND_COUNT].into();
+    }
+
     /// Takes the world's rate of commands, once per round.
     pub fn record_rate(&mut self, now: Duration, commands_per_s: f64) {
         self.rates.truncate(ROUND_COUNT - 1);

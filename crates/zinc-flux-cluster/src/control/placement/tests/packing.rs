@@ -372,3 +372,66 @@ fn a_heavy_region_gets_its_own_node_with_or_without_idle_ones() {
         );
     }
 }
+
+/// Returns the torus on 198 nodes in three racks, each of 11 machines.
+fn build_torus_in_three_racks() -> Scenario {
+    let mut scenario = Scenario::for_torus(198, 6);
+    (0..198).for_each(|node| scenario.add_node(node, node / 6, node / 66));
+    scenario.view.directory_nodes = [0, 66, 132].map(NodeId).into();
+    scenario.place_new_world(generate_torus());
+    scenario
+}
+
+#[test]
+fn the_repairs_of_a_lost_rack_leave_nothing_for_packing_to_move() {
+    let mut scenario = build_torus_in_three_racks();
+    scenario.dead_nodes = (66..132).map(NodeId).collect();
+    assert!(scenario.run_round() >= 600);
+    scenario.assert_within_capacity();
+    assert_eq!(scenario.run_round(), 0);
+}
+
+#[test]
+fn paced_repairs_take_whole_sets_and_the_busiest_first() {
+    let mut scenario = build_torus_in_three_racks();
+    let (set_count, busy_region) = (scenario.count_replica_sets(), GRID.get_region_id([21, 11]));
+    scenario.tick_loads[busy_region.0 as usize] = 0.1;
+    scenario.dead_nodes = (66..132).map(NodeId).collect();
+    let lacks_replica = |nodes: &ReplicaNodes| nodes.iter().any(|node| (66..132).contains(&node.0));
+    scenario.max_repair_count = 0;
+    assert_eq!(scenario.run_round(), 1, "only the directory is repaired");
+    scenario.max_repair_count = 1;
+    assert!(scenario.run_round() < 200);
+    assert!(!lacks_replica(&scenario.view.regions[&busy_region].nodes));
+    scenario.run_until_stable();
+    assert!(!(scenario.view.iter_groups()).any(|(_, nodes)| lacks_replica(nodes)));
+    assert_eq!(scenario.count_replica_sets(), set_count);
+}
+
+#[test]
+fn heavy_regions_go_to_distinct_machines_and_their_followers_get_no_other_replica() {
+    let mut scenario = build_torus_in_three_racks();
+    let heavy_regions = [186, 187, 188, 217, 218];
+    heavy_regions
+        .iter()
+        .for_each(|&region| scenario.tick_loads[region] = 0.9);
+    scenario.run_until_stable();
+    let get_nodes = |region: usize| {
+        scenario.view.regions[&RegionId(region as u32)]
+            .nodes
+            .clone()
+    };
+    let machines = BTreeSet::from_iter(heavy_regions.map(|region| get_nodes(region)[0].0 / 6));
+    assert_eq!(machines.len(), heavy_regions.len());
+    let heavy_nodes = BTreeSet::from_iter(heavy_regions.into_iter().flat_map(get_nodes));
+    scenario.dead_nodes = get_nodes(0)[..1].to_vec();
+    scenario.set_fast_clusters(3, LIGHT_TICK_COST_S);
+    heavy_regions
+        .iter()
+        .for_each(|&region| scenario.tick_loads[region] = 0.9);
+    scenario.run_until_stable();
+    let regions = scenario.view.regions.values();
+    let sharing_regions =
+        regions.filter(|region| region.nodes.iter().any(|node| heavy_nodes.contains(node)));
+    assert_eq!(sharing_regions.count(), heavy_regions.len());
+}
