@@ -44,7 +44,7 @@ a linearizable read shows a committed tick. It was a development build on 6 core
 | The arrival's neighbor | 17-19 | 497 | 20-24 | 730 |
 
 The limit is half a frame, two commits and a read: about 12 ms. The neighbor's tail is the rest of a period at 1 Hz, in a region that had just ticked.
-Before the change below, 4 of about 460 arrivals took 53 to 156 ms. Their cause was not traced; the host was loaded, and more regions were moving.
+Before the change below, the slowest arrival took 53, 63 and 156 ms in three of eight runs. Their cause was not traced; the host was loaded, and more regions were moving.
 A fixed delay between carries first gave medians of 13.5 ms, because it locked the phase within the frame.
 
 ## Placement
@@ -53,5 +53,5 @@ The planet's tick at 0.1 Hz takes ten steps. The directory multiplied that smoot
 It now takes the reported cost unsmoothed for two rounds after a region wakes. In alternating runs, in which about 30 adjacent regions are awake at a time, the regions that ended on another node
 fell from 50, 50 and 54 to 20, 20 and 22.
 
-With remote hosts, 53 to 64 ended on another host. The assigner gives each host an equal share of the fast regions, whatever they cost, and the test's player crosses ten regions in 2.5 s.
+With remote hosts, 53 to 64 ended on another host. The assigner gives each host an equal share of the fast regions, whatever they cost, and the test's player crosses four regions per second.
 That was left as it is.
