@@ -309,8 +309,8 @@ mod tests {
     }
 
     #[test]
-    fn faster_region_ticks_in_the_next_frame_but_not_within_its_new_period() {
-        for (delay_ms, expected_range_ms) in [(1210, 1210..1227), (100, 450..517)] {
+    fn faster_region_ticks_in_the_next_frame_after_one_new_period() {
+        for (delay_ms, expected_range_ms) in [(1210, 1210..1227), (300, 500..518)] {
             let mut timetable = build_timetable(1.0, &[0.1]);
             let start_time = timetable.get_next_due_time().unwrap();
             let context = timetable.take_due_tick(start_time).unwrap();
