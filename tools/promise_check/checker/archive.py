@@ -19,24 +19,19 @@ def check_archive(history: History, commands: dict[str, Command], report: Report
     """Runs the checks of `ARCHIVE_CHECK_NAMES`."""
     report.statistics["archiver kills"] = len(history.select_events("archiver_kill"))
     contents = history.select_events("archive")[-1]
-    # A salvage loses the entries that were not archived before it, and the archive must say so.
-    last_world = len(contents["worlds"]) - 1
-    salvaged_worlds = {world["parent"] for world in contents["worlds"][1:]}
-    is_valid = {gap["world"] for gap in contents["gaps"]} == salvaged_worlds
-    is_valid &= bool(salvaged_worlds) == history.has_salvage()
+    # The salvages lose no commit, so they must lose no entry either.
+    is_valid = not contents["gaps"] and (len(contents["worlds"]) > 1) == history.has_salvage()
     report.check_condition("archive_entries", is_valid, contents["gaps"], contents["worlds"])
     regions = history.select_events("export")[-1]["regions"]
     balances = {key: value for line in regions for key, value in line["accounts"].items()}
-    salvages = [event for event in history.select_events("fault") if event["name"] == "salvage"]
-    complete_start = max((event["end"] for event in salvages), default=-math.inf)
     effects = collect_effects(commands)
     positions: Counter[tuple[int, int, int]] = Counter()
     for event in history.select_events("account_history"):
         account, entries = event["account"], event["entries"]
         report.check_condition("archive_entries", event["status"] == 0, event)
         report.statistics["archived entries"] += len(entries)
-        check_sums(account, entries, balances.get(account, {}), last_world, report)
-        check_effects(account, entries, effects[account], commands, complete_start, report)
+        check_sums(account, entries, balances.get(account, {}), report)
+        check_effects(account, entries, effects[account], commands, report)
         check_order(account, entries, commands, report)
         stored_entries = (entry for entry in entries if entry["cause"] != "world_ended")
         positions.update(
@@ -62,15 +57,14 @@ def collect_effects(commands: dict[str, Command]) -> defaultdict[str, Counter[Ef
 
 
 def check_sums(
-    account: str, entries: list[JsonObject], balances: JsonObject, last_world: int, report: Report
+    account: str, entries: list[JsonObject], balances: JsonObject, report: Report
 ) -> None:
     """Checks that the amounts add up to each entry's balance, and finally to `balances`."""
     sums: Counter[str] = Counter()
     for entry in (entry for entry in entries if entry["quantity"] is not None):
         sums[entry["quantity"]] += int(entry["amount"])
         is_equal = sums[entry["quantity"]] == int(entry["balance"])
-        # An earlier world may lack the end of one region's entries, but not of another's.
-        report.check_condition("archive_sums", is_equal or entry["world"] < last_world, entry)
+        report.check_condition("archive_sums", is_equal, entry)
         sums[entry["quantity"]] = int(entry["balance"])
     is_equal = +sums == +Counter({quantity: int(text) for quantity, text in balances.items()})
     report.check_condition("archive_sums", is_equal, account, "has", balances, "but sums", sums)
@@ -81,11 +75,10 @@ def check_effects(
     entries: list[JsonObject],
     possible: Counter[Effect],
     commands: dict[str, Command],
-    complete_start: float,
     report: Report,
 ) -> None:
-    """Checks that each effect of a command that started after `complete_start` and was
-    acknowledged has one entry, and that no other entry claims to be of a command."""
+    """Checks that each effect of an acknowledged command has one entry, and that no other entry
+    claims to be of a command."""
     actual = Counter(
         (entry["command_key"], entry["cause"], entry["quantity"], int(entry["amount"]))
         for entry in entries
@@ -94,7 +87,7 @@ def check_effects(
     report.check_condition("archive_entries", actual <= possible, account, actual - possible)
     for key, *effect in possible - actual:
         command = commands[key]
-        may_be_missing = command.result is None or command.start < complete_start
+        may_be_missing = command.result is None
         report.check_condition("archive_entries", may_be_missing, account, "lacks", effect, command)
 
 

@@ -330,6 +330,55 @@ fn cut_has_only_the_position_and_its_restore_continues_with_opening_balances() {
 }
 
 #[test]
+fn salvage_passes_on_the_retained_entries_or_their_loss() {
+    for discards_segments in [false, true] {
+        let mut region = create_region(0, 1);
+        commit_action(&mut region, HistoryAction::Record(LIMITS));
+        for _ in 0..100 {
+            region
+                .commit_command(&[create_ore(Location::Account(PLAYER), 1)])
+                .unwrap();
+        }
+        let (id, last_sequence) = (region.state.get_id(), region.state.get_history_sequence());
+        commit_action(&mut region, HistoryAction::Acknowledge(id, 10));
+        if discards_segments {
+            region.state.discard_segments();
+        }
+        let log = salvage::RegionLog {
+            snapshot: region.state.encode_snapshot().into(),
+            blobs: Vec::new(),
+            records: Vec::new(),
+        };
+        let input = salvage::SalvageInput {
+            logs: [(id, log)].into(),
+            ..Default::default()
+        };
+        let mut cut = salvage::reconcile_logs(input).unwrap();
+        let acknowledged_sequence = if discards_segments { last_sequence } else { 10 };
+        let expected_range = salvage::HistoryRange {
+            start_sequence: 0,
+            acknowledged_sequence,
+            last_sequence,
+        };
+        let record = salvage::SalvageRecord::new(&cut, WorldId(1), None, false);
+        assert_eq!(record.ranges, [(id, expected_range)].into());
+
+        let state = cut.states.get_mut(&id).unwrap();
+        state.reset_for_restore();
+        assert!(
+            state
+                .list_history_positions()
+                .eq([(id, acknowledged_sequence)])
+        );
+        let selection = state.select_history(id, acknowledged_sequence, usize::MAX);
+        assert_eq!(
+            selection.map(|selection| selection.read_chunk().unwrap().get_last_sequence()),
+            (!discards_segments).then_some(last_sequence)
+        );
+    }
+}
+
+#[test]
 fn region_without_an_archive_logs_and_stores_nothing_for_it() {
     let record_sizes = [false, true].map(|has_recorded| {
         let mut region = create_region(0, 1);
