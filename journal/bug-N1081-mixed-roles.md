@@ -7,4 +7,7 @@ the cause, which only the hosts' logs name. Commands and audits continue, and no
 
 **Cause:** Nodes do not report their role, so nothing compares them.
 
-**Possible fix:** Add the role to `NodeReport`. List a node whose role differs from the majority's as a problem, and give it no leadership.
+**Fix:** Reports have the role. `status` names a node whose role differs from the majority's, and the directory transfers no leadership to it. It still votes and can win an election, because
+refusing it would cost its groups a replica. A region that it wins has no remote host until the leadership moves.
+
+**Test:** `node_that_restarts_with_another_role_is_named_and_gets_no_regions`.

@@ -68,6 +68,7 @@ impl ClusterStatus {
         problems.extend(self.iter_audit_problems());
         problems.extend(self.iter_node_problems());
         problems.extend(self.iter_start_problems());
+        problems.extend(self.find_role_problem());
         problems.extend(self.iter_damage_problems());
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
@@ -173,6 +174,16 @@ impl ClusterStatus {
         format!(
             "certificates expire soon, the first within {hour_count} h; replace the files of [tls]"
         )
+    }
+
+    fn find_role_problem(&self) -> Option<ClusterProblem> {
+        let nodes = self.nodes.iter().filter(|node| node.has_minority_role);
+        let nodes = Vec::from_iter(nodes.map(|node| node.id));
+        let message = "`role` differs from that of most nodes; set the same one in every node.toml, and restart";
+        (!nodes.is_empty()).then(|| ClusterProblem {
+            nodes,
+            ..ClusterProblem::new(Severity::Warning, message.to_owned())
+        })
     }
 
     fn iter_start_problems(&self) -> impl Iterator<Item = ClusterProblem> {

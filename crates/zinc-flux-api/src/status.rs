@@ -145,6 +145,9 @@ pub struct NodeStatus {
     pub is_crash_looping: bool,
     /// Whether the node is live and all its replicas have caught up.
     pub is_ready: bool,
+    /// Whether most nodes have another `role`. The node then gets no leadership except by a failover.
+    #[serde(default)]
+    pub has_minority_role: bool,
     /// How far the node's wall clock is ahead of the median of its peers' and its own; 0 below 5 s.
     pub clock_offset_ms: i64,
     /// Why the node could not start again with its configuration and certificate files, or null.

@@ -325,6 +325,7 @@ impl Agent {
             is_stopping: self.is_stopping,
             is_reserved: self.is_reserved,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
+            role: context.config.role,
             has_hung_disk: context.replication.is_disk_hung(),
             needs_departures: !self.required_groups.has_all_departures,
             is_ready: self.list_blockers(context).is_empty(),

@@ -16,6 +16,7 @@ use zinc_flux_replication::{GroupId, GroupSet, LogId, NodeId};
 use self::node_groups::NodeGroups;
 use self::restart_history::{CrashLoop, RestartHistory};
 use super::placement::is_same_node_set;
+use crate::config::NodeRole;
 use crate::message::peer::{Demotion, GroupReport, NodeReport, ReplicaSummary, ReportContinuity};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes, ShardId};
 
@@ -56,6 +57,8 @@ pub(super) struct Observations {
     claims: FxHashMap<GroupId, SmallVec<[Claim; 1]>>,
     /// Whether a report since the last call of `take_changes` differed in more than its measurements.
     has_changes: bool,
+    /// Those of `nodes` whose role is storage.
+    storage_node_count: usize,
     restart_histories: FxHashMap<NodeId, RestartHistory>,
 }
 
@@ -102,6 +105,8 @@ impl Observations {
         self.has_changes |= !report.has_same_condition(&observation.report);
         self.max_epoch = self.max_epoch.max(report.max_epoch);
         observation.report_number = is_accepted.then_some(report.position.number);
+        self.storage_node_count += usize::from(report.role == NodeRole::Storage);
+        self.storage_node_count -= usize::from(observation.report.role == NodeRole::Storage);
         observation.report = report;
         self.nodes.insert(node, observation);
         is_accepted
@@ -332,6 +337,17 @@ impl Observations {
             .filter(|&delay| delay > MAX_TICK_DELAY)
             .count()
             > delays.count()
+    }
+
+    /// Returns whether `node` is live, and most nodes have another role.
+    pub fn has_minority_role(&self, node: NodeId) -> bool {
+        self.get_live_report(node).is_some_and(|report| {
+            let node_count = match report.role {
+                NodeRole::Storage => self.storage_node_count,
+                NodeRole::Embedded => self.nodes.len() - self.storage_node_count,
+            };
+            2 * node_count < self.nodes.len()
+        })
     }
 
     pub fn has_hung_disk(&self, node: NodeId) -> bool {

@@ -95,6 +95,7 @@ impl StatusBuilder<'_> {
                 is_live: report.is_some(),
                 is_crash_looping: self.observations.is_crash_looping(id),
                 is_ready: report.is_some_and(|report| report.is_ready),
+                has_minority_role: self.observations.has_minority_role(id),
                 clock_offset_ms: report.map_or(0, |report| report.clock_offset_ms),
                 start_error: report.and_then(|report| report.start_error.clone()),
                 damaged_regions: report

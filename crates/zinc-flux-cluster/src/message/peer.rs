@@ -123,6 +123,7 @@ pub struct NodeReport {
     pub(crate) max_epoch: u64,
     /// False while the node shuts down or its disk is slow.
     pub(crate) accepts_leadership: bool,
+    pub(crate) role: crate::config::NodeRole,
     pub(crate) is_ready: bool,
     pub(crate) clock_offset_ms: i64,
     pub(crate) version: NodeVersion,
@@ -154,7 +155,7 @@ impl NodeReport {
                 (report.boot_id, report.position.is_complete),
                 (report.is_stopping, report.accepts_leadership),
                 (report.has_hung_disk, &report.silent_partners),
-                report.is_reserved,
+                (report.is_reserved, report.role),
             )
         });
         condition == other_condition

@@ -272,7 +272,7 @@ fn is_created(view: &ClusterView, group: GroupId) -> bool {
 pub(super) fn accepts_leadership(observations: &Observations, node: NodeId) -> bool {
     observations
         .get_live_report(node)
-        .is_some_and(|report| report.accepts_leadership)
+        .is_some_and(|report| report.accepts_leadership && !observations.has_minority_role(node))
 }
 
 #[cfg(test)]

@@ -254,3 +254,28 @@ fn hosts_keep_their_regions_through_a_rolling_restart() {
     cluster.assert_no_rewind();
     assert_eq!(cluster.count_acquisitions(), 9);
 }
+
+#[test]
+fn node_that_restarts_with_another_role_is_named_and_gets_no_regions() {
+    let mut cluster = TestCluster::with_player(2, 6);
+    let list_named_nodes = |cluster: &mut TestCluster| {
+        let status = cluster.get_status(1);
+        let nodes = status.nodes.iter().filter(|node| node.has_minority_role);
+        Vec::from_iter(nodes.map(|node| node.id.0))
+    };
+    cluster.kill_process(0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.configure_node = |_| {};
+    cluster.start_node(0);
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(list_named_nodes(&mut cluster), [0]);
+    for region in (0..6).map(zinc_flux_ledger::RegionId) {
+        assert_ne!(cluster.find_storage_leader(region), Some(0));
+        assert!(cluster.find_holder(region).is_some(), "region {region}");
+    }
+
+    cluster.kill_process(0);
+    cluster.configure_node = crate::fleet::configure_storage_node;
+    cluster.start_node(0);
+    cluster.wait_until(10, |cluster| list_named_nodes(cluster).is_empty());
+}

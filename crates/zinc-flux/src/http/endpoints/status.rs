@@ -148,6 +148,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         is_live: node.is_live,
         is_crash_looping: node.is_crash_looping,
         is_ready: node.is_ready,
+        has_minority_role: node.has_minority_role,
         clock_offset_ms: node.clock_offset_ms,
         start_error: node.start_error.clone(),
         damaged_regions: node.damaged_regions.iter().map(|region| region.0).collect(),
