@@ -18,6 +18,7 @@ struct ProposedRecord {
     index: u64,
     byte_count: usize,
     apply_cost: usize,
+    changes_links: bool,
     deferrable: Option<DeferrableRecord>,
     responses: DeferredResponses,
 }
@@ -43,6 +44,9 @@ pub(super) struct CommitQueue {
     records: VecDeque<ProposedRecord>,
     /// The number of leading records that have committed, and that the state must apply before their release.
     unapplied_count: usize,
+    /// The local writer's link version, and whether the next record changes it.
+    link_version: u64,
+    has_link_change: bool,
     byte_count: usize,
     /// The origins of the responses whose record was not proposed.
     failed_origins: Vec<ReplyTo>,
@@ -55,6 +59,8 @@ impl CommitQueue {
             term,
             records: VecDeque::new(),
             unapplied_count: 0,
+            link_version: 0,
+            has_link_change: false,
             byte_count: 0,
             failed_origins: Vec::new(),
         }
@@ -75,6 +81,17 @@ impl CommitQueue {
     pub fn measure_next_record(&self) -> (usize, usize) {
         let record = self.records.get(self.unapplied_count);
         record.map_or((0, 0), |record| (record.byte_count, record.apply_cost))
+    }
+
+    /// Notes the link version that the region has after the next proposed record.
+    pub fn set_link_version(&mut self, version: u64) {
+        self.has_link_change |= std::mem::replace(&mut self.link_version, version) != version;
+    }
+
+    /// Returns whether the oldest uncommitted record may add or remove a link. The exchange must follow
+    /// it alone, because the output of a tick has the links of its own time.
+    pub fn is_link_change_next(&self) -> bool {
+        (self.records.get(self.unapplied_count)).is_some_and(|record| record.changes_links)
     }
 
     /// Returns the log indexes of the first and the last record that wait for the state to apply them.
@@ -112,6 +129,7 @@ impl CommitQueue {
             index: id.index,
             byte_count,
             apply_cost: outgoing.apply_cost,
+            changes_links: std::mem::take(&mut self.has_link_change),
             deferrable: outgoing.deferrable,
             responses: outgoing.responses,
         });

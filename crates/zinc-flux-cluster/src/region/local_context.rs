@@ -122,7 +122,10 @@ impl WriterContext for LocalContext<'_> {
         tick.finish(&mut self.server.exchange)
     }
 
-    fn append_record(&mut self, _: &mut RegionLeader, record: OutgoingRecord) -> Option<u64> {
+    fn append_record(&mut self, leader: &mut RegionLeader, record: OutgoingRecord) -> Option<u64> {
+        self.server
+            .commit_queue
+            .set_link_version(leader.get_link_version());
         self.server.append_record(self.context, record)
     }
 }

@@ -158,6 +158,7 @@ impl Replica {
         is_busy: bool,
     ) -> Result<(), FatalError> {
         let record_bytes = record.len();
+        self.prepare_link_change(context, shared)?;
         context
             .slices
             .charge_cost(self.get_next_apply_cost(context, shared));

@@ -7,11 +7,12 @@ use zinc_flux_cluster::{
     BackgroundJob, CoreConfig, JobClass, NodeId, RegionRequest, RegionResponse, Request, RequestId,
     Response,
 };
-use zinc_flux_ledger::{AccountLookup, Operation};
+use zinc_flux_ledger::{AccountLookup, Direction, LinkId, Operation, RegionId};
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{build_plan, build_snapshots};
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
+use crate::topology::build_removal;
 
 /// Starts two regions that node 0 leads, in which every deferred record needs a job.
 fn start_cluster() -> TestCluster {
@@ -192,4 +193,51 @@ fn requests_that_wait_for_a_commit_job_survive_a_failover() {
     cluster.wait_for_response(read_id).unwrap();
     assert_eq!(cluster.read_player_balance(REGION_0), 3);
     cluster.assert_balanced(1);
+}
+
+/// Region 1 loses its first link, so the index of the other changes.
+#[test]
+fn ticks_that_wait_for_a_commit_job_keep_their_links_when_one_is_removed() {
+    let mut cluster = TestCluster::new(3, |config| config.min_commit_job_cost = 0);
+    set_runs_jobs(&mut cluster, true);
+    let plan = build_plan(3, 3, 60.0);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.run_for(Duration::from_secs(2));
+    set_runs_jobs(&mut cluster, false);
+    let id = cluster.begin_change(build_removal(REGION_0, RegionId(2)));
+    for round in 0..100 {
+        let mut jobs = Vec::new();
+        // A command keeps the region's later ticks from being deferred.
+        for key_bits in 0..10 {
+            let command = cluster.build_command(round * 10 + key_bits, mine_ore(1));
+            cluster.submit_request(
+                1,
+                Request::Region(REGION_1, RegionRequest::ExecuteCommands(vec![command])),
+            );
+            cluster.run_for(Duration::from_millis(5));
+            for node in (0..3).filter(|_| key_bits == 4) {
+                let core = cluster.get_core(node);
+                jobs.extend(std::iter::from_fn(|| {
+                    Some((node, core.poll_background_job()?))
+                }));
+            }
+        }
+        for (node, job) in jobs {
+            finish_job(&mut cluster, node, job);
+            let now = cluster.get_now();
+            cluster.get_core(node).process(now);
+        }
+    }
+    set_runs_jobs(&mut cluster, true);
+    assert_eq!(cluster.wait_for_progress(id).pending_work, None);
+    cluster.run_for(Duration::from_secs(1));
+    // Each tick of region 1 sends 2 units on each of 2 lanes.
+    let state = cluster.get_core(0).get_region_state(RegionId(2)).unwrap();
+    let applied = state.get_link_counters(LinkId(0), Direction::Inbound);
+    assert_eq!(
+        applied.sum_totals()[0],
+        4 * u128::from(applied.get_sequence())
+    );
+    cluster.commit_times.remove(&REGION_0);
+    cluster.assert_balanced(0);
 }

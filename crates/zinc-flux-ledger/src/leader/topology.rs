@@ -119,6 +119,11 @@ pub enum StepError {
 }
 
 impl RegionLeader {
+    /// Returns a number that increases when a link is added or removed, uncommitted changes included.
+    pub fn get_link_version(&self) -> u64 {
+        self.logged.topology.link_version
+    }
+
     /// Returns the region's phase, including an uncommitted change.
     pub fn get_phase(&self) -> RegionPhase {
         self.logged.topology.phase

@@ -3,10 +3,11 @@
 //!
 //! Invariant: the frames and the responses of such a record leave only after the state has applied it.
 //! A read waits for the records that had committed when it arrived, and for no later one. The replica
-//! advances between two jobs, so neither frames nor reads starve.
+//! advances between two jobs, so neither frames nor reads starve. A record that changes the links is applied alone.
 
 use super::{OrderedInput, Replica, SharedResources};
 use crate::context::Context;
+use crate::error::FatalError;
 use crate::message::get_group_id;
 use crate::region::backlog::LARGE_RECORD_BYTES;
 use crate::region::commit_queue::CommitQueue;
@@ -40,6 +41,7 @@ impl Replica {
         let (byte_count, cost) = leadership.server.commit_queue.measure_next_record();
         (cost >= context.config.min_commit_job_cost || self.has_delegated_commits())
             && byte_count < LARGE_RECORD_BYTES
+            && !leadership.server.commit_queue.is_link_change_next()
             && leadership.leases.is_none()
             && self.job.is_none()
             && !self.is_discarded
@@ -51,6 +53,22 @@ impl Replica {
         (self.get_commit_queue())
             .filter(|_| !self.delegates_next_commit(context, shared))
             .map_or(0, |queue| queue.measure_next_record().1)
+    }
+
+    /// Applies and releases the records of commit jobs, if the next commit changes the links.
+    pub(super) fn prepare_link_change(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<(), FatalError> {
+        if self.has_delegated_commits()
+            && self
+                .get_commit_queue()
+                .is_some_and(CommitQueue::is_link_change_next)
+        {
+            self.apply_backlog(context, shared)?;
+        }
+        Ok(())
     }
 
     /// Asks for the next commit job, unless one runs or none is needed.

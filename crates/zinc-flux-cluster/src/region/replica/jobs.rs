@@ -149,6 +149,7 @@ impl Replica {
                 (shared.state_jobs).start_job(previous_state, StateTask::Drop);
                 self.state.release_cut_snapshots(running_job.released_epoch);
                 self.handle_job_summaries(context, shared, &summaries);
+                self.send_released_responses(context);
             }
             StateOutput::Leader(leader) => {
                 if let Some(term) = self.elected_term
