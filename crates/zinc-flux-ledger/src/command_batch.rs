@@ -40,22 +40,37 @@ pub struct CommandBatch {
 }
 
 impl Command {
-    /// Returns the account of the first operation, if that is of a frequent kind.
-    fn find_first_account(&self) -> Option<AccountId> {
-        match *self.operations.first()? {
-            Operation::RequireAccount { account }
-            | Operation::Carry { account, .. }
-            | Operation::Transfer { account, .. }
-            | Operation::Source {
-                to: Location::Account(account),
-                ..
+    /// Returns the accounts of its last operation, if that is of a frequent kind. An earlier one is
+    /// usually a `RequireAccount` of the same account.
+    fn find_main_accounts(&self) -> [Option<AccountId>; 2] {
+        let is_main = |operation: &&Operation| !matches!(operation, Operation::Memo(_));
+        match self.operations.iter().rfind(is_main) {
+            Some(
+                &Operation::Transfer {
+                    account,
+                    to_account: other,
+                    ..
+                }
+                | &Operation::Offer {
+                    account,
+                    to_account: other,
+                    ..
+                }
+                | &Operation::AcceptOffer {
+                    account,
+                    from_account: other,
+                    ..
+                },
+            ) => [Some(account), Some(other)],
+            Some(&Operation::Carry { account, .. }) => [Some(account), None],
+            Some(&Operation::Get { account, .. } | &Operation::Put { account, .. }) => {
+                [account, None]
             }
-            | Operation::Sink {
-                from: Location::Account(account),
-                ..
-            } => Some(account),
-            Operation::Get { account, .. } | Operation::Put { account, .. } => account,
-            _ => None,
+            Some(&Operation::Move { from, to, .. }) => [from, to].map(|location| match location {
+                Location::Account(account) => Some(account),
+                Location::Cell(_) => None,
+            }),
+            _ => [None; 2],
         }
     }
 }
@@ -235,8 +250,19 @@ impl CommandBatch {
     /// Starts loading the accounts of most commands from `table`.
     pub(crate) fn prefetch_accounts(&self, table: &AccountTable) {
         table.prefetch_slots(self.list_flat_accounts());
-        table
-            .prefetch_slots((self.general_commands.iter()).filter_map(Command::find_first_account));
+        self.prefetch_general_accounts(table);
+    }
+
+    /// Starts loading the general commands, which another thread has built, and then their accounts.
+    pub(crate) fn prefetch_general_accounts(&self, table: &AccountTable) {
+        for command in &self.general_commands {
+            zinc_flux_prefetch::prefetch_slice(&command.operations);
+        }
+        let accounts = self
+            .general_commands
+            .iter()
+            .flat_map(Command::find_main_accounts);
+        table.prefetch_slots(Vec::from_iter(accounts.flatten()).iter().copied());
     }
 
     /// Iterates over the index and the contents of each general command, and of each flat one that lacks

@@ -92,7 +92,8 @@ pub const MIN_KEY_COUNT: usize = 4096;
 /// Bytes of retained keys and results, without read values, from which a region refuses new keys.
 /// A command without a refusal or an output takes 17 bytes, or 4 if its key follows the previous one.
 pub const MAX_KEY_TABLE_BYTES: usize = 128 << 20;
-/// Bytes of retained values of `Get` operations, from which a region refuses further ones.
+/// Bytes of retained values of `Get` operations, from which a region refuses further ones of the callers
+/// that have read most. It refuses all at twice this size.
 pub const MAX_READ_RESULT_BYTES: usize = 64 << 20;
 /// Bytes of distinct read values that a region retains for its last [`MIN_KEY_COUNT`] keys, besides those.
 pub const MAX_RECENT_READ_BYTES: usize = 64 << 20;

@@ -141,7 +141,9 @@ impl RegionLeader {
         }
         let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);
         self.check_key_date(key, present_ms)?;
-        self.logged.keys.check_capacity(&command.operations)?;
+        self.logged
+            .keys
+            .check_capacity(&command.caller, &command.operations)?;
         self.load_command_states(command)?;
 
         let size = self.record.count_write_bytes();
@@ -181,6 +183,7 @@ impl RegionLeader {
             .logged
             .keys
             .insert(key, fingerprint, tick, &outcome, true);
+        self.logged.keys.charge_read_values(&command.caller, &undo);
         self.undo_log.push(Undo::Command(undo));
         let buffers = &mut self.command_buffers;
         // These are the fields of a `FeedEntry`.

@@ -206,6 +206,29 @@ fn a_full_table_refuses_new_reads_instead_of_evicting_young_keys() {
 }
 
 #[test]
+fn each_further_caller_may_read_half_of_the_space_that_remains() {
+    let mut timed = TimedRegion::new();
+    let mut count_reads = |caller: &str| {
+        let results = std::iter::repeat_with(|| {
+            let caller = caller.to_owned();
+            let command = Command {
+                caller,
+                ..timed.create_command(0, &read_map())
+            };
+            let result = timed.execute_command(&command);
+            timed.region.commit_all();
+            result
+        });
+        results.take_while(Result::is_ok).count()
+    };
+    let read_count = MAX_READ_RESULT_BYTES / MAX_STATE_VALUE_BYTES;
+    assert_eq!(
+        ["first", "second", "third", "first"].map(&mut count_reads),
+        [read_count, read_count / 2, read_count / 4, 0]
+    );
+}
+
+#[test]
 fn a_backdated_key_is_as_young_as_its_command() {
     let mut timed = TimedRegion::new();
     timed.run_load(300, 1000, 0, &read_map());

@@ -22,6 +22,7 @@ impl RegionState {
     /// Returns the indexes of the commands that name a missing account, or accept a missing offer. It may
     /// omit one, so it is only a hint.
     pub fn list_slow_commands(&self, batch: &CommandBatch) -> Vec<usize> {
+        batch.prefetch_general_accounts(self.get_accounts());
         let presence = Vec::from_iter(
             self.get_accounts()
                 .estimate_presence(batch.list_flat_accounts()),
@@ -170,7 +171,7 @@ impl RegionLeader {
                 // The keys of a block have one date.
                 if new_key_count == 0
                     || self.check_key_date(command.key, present_ms).is_err()
-                    || self.logged.keys.check_capacity(&[]).is_err()
+                    || self.logged.keys.check_capacity(caller, &[]).is_err()
                     || self.record.count_write_bytes() > MAX_RECORD_WRITE_BYTES
                 {
                     break;

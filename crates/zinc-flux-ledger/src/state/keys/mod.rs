@@ -6,6 +6,7 @@
 
 mod bucket;
 mod expired;
+mod read_shares;
 mod recent;
 mod row;
 mod run;
@@ -16,6 +17,7 @@ use std::ops::Range;
 use bucket::{Bucket, BucketId, RowUndo, StoredOutcome, StoredResult, Usage, list_read_entries};
 use bytes::Bytes;
 use expired::ExpiredKeys;
+use read_shares::ReadShares;
 use recent::RecentKeys;
 pub(crate) use run::KeyRun;
 use serde::{Deserialize, Serialize};
@@ -133,6 +135,8 @@ pub(crate) struct KeyTable {
     /// Keys that are neither stored nor expired. The next command of a batch is likely to have one.
     #[serde(skip)]
     new_keys: Range<u128>,
+    #[serde(skip)]
+    read_shares: ReadShares,
 }
 
 /// Returns whether a table retains keys only for `MIN_AGE_MS`, also without a limit.
@@ -256,27 +260,40 @@ impl KeyTable {
         }))
     }
 
-    /// Checks that the table can store the result of `operations`. Large reads block only other reads.
-    pub fn check_capacity(&self, operations: &[Operation]) -> Result<(), CommandError> {
+    /// Checks that the table can store the result of `operations`. Large reads block only other reads,
+    /// and those of `caller` only once it has as many bytes as remain below twice the limit.
+    pub fn check_capacity(
+        &self,
+        caller: &str,
+        operations: &[Operation],
+    ) -> Result<(), CommandError> {
         let is_read = |operation: &Operation| matches!(operation, Operation::Get { .. });
         let count_other_bytes =
             |usage: Usage| usage.byte_count.saturating_sub(usage.read_byte_count);
         let exempt_usage =
             (self.mode.get_unordered_keys()).map_or_else(Usage::default, |keys| keys.usage);
+        let read_bytes = (self.usage.read_byte_count).saturating_sub(exempt_usage.read_byte_count);
         let max_bytes = if count_other_bytes(self.usage)
             .saturating_sub(count_other_bytes(exempt_usage))
             >= MAX_KEY_TABLE_BYTES
         {
             MAX_KEY_TABLE_BYTES
-        } else if (self.usage.read_byte_count).saturating_sub(exempt_usage.read_byte_count)
-            >= MAX_READ_RESULT_BYTES
+        } else if read_bytes >= MAX_READ_RESULT_BYTES
             && operations.iter().any(is_read)
+            && read_bytes + self.read_shares.get_bytes(caller) >= 2 * MAX_READ_RESULT_BYTES
         {
             MAX_READ_RESULT_BYTES
         } else {
             return Ok(());
         };
         Err(CommandError::KeyTableFull { max_bytes })
+    }
+
+    /// Counts the read values of the insertion that returned `undo` against `caller`.
+    pub fn charge_read_values(&mut self, caller: &str, undo: &KeyUndo) {
+        if undo.row.usage.read_byte_count > 0 {
+            (self.read_shares).add_bytes(caller, undo.row.usage.read_byte_count);
+        }
     }
 
     /// Stores the result of a new key. Only commands since format 4 set `may_extend_run`, because
@@ -362,6 +379,7 @@ impl KeyTable {
     pub fn advance_clock(&mut self, clock: KeyClock, format_version: u8) {
         self.new_keys = 0..0;
         self.elapsed_ms = self.elapsed_ms.saturating_add(clock.interval_ms);
+        self.read_shares.advance_clock(self.elapsed_ms);
         let max_step_ms = (clock.interval_ms).saturating_add(clock.interval_ms / CATCH_UP_DIVISOR);
         // The first reading may be wrong already, which an earlier key then reveals.
         let first_date_ms = self.buckets.keys().next().map(BucketId::get_time_ms);
