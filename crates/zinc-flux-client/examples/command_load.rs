@@ -1,16 +1,17 @@
-//! Saturates one region with moves, and prints the rate, the latency and the client's CPU time.
+//! Saturates one region with commands, and prints the rate, the latency and the client's CPU time.
 //!
-//! Usage: `command_load CLUSTER_FILE [DURATION_S] [CONCURRENCY] [ACCOUNT_COUNT] [THREAD_COUNT] [MODE]`
+//! Usage: `command_load CLUSTER_FILE [DURATION_S] [CONCURRENCY] [ACCOUNT_COUNT] [THREAD_COUNT] [MODE] [OPERATION]`
 //!
 //! Region 0 needs the quantity `ore` in its first 4,096 cells. The threads share one client and one
 //! runtime. `MODE` is `single` (the default), with a task for each concurrent command, `batch` or `pipeline`.
+//! `OPERATION` is `move` (the default), `source`, or `put` with 64 bytes.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinSet;
-use zinc_flux_client::api::{ClusterFile, Command, Location, Operation};
+use zinc_flux_client::api::{ClusterFile, Command, Location, Operation, StateValue};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 #[global_allocator]
@@ -29,17 +30,15 @@ type Measurement = Result<(usize, Vec<Duration>), ClientError>;
 struct Load {
     client: Client,
     account_count: u64,
+    create_operation: fn(u64) -> Operation,
     end_time: Instant,
 }
 
 impl Load {
     fn create_operations(&self) -> Vec<Operation> {
-        vec![Operation::Move {
-            from: Location::Cell(fastrand::u32(..CELL_COUNT)),
-            to: Location::Account(fastrand::u64(1..=self.account_count).into()),
-            quantity: "ore".into(),
-            amount: 1.into(),
-        }]
+        vec![(self.create_operation)(fastrand::u64(
+            1..=self.account_count,
+        ))]
     }
 
     fn create_command(&self) -> Command {
@@ -118,6 +117,35 @@ impl Load {
     }
 }
 
+/// Returns the function that creates the operation `name` for an account.
+fn select_operation(name: &str) -> Result<fn(u64) -> Operation, String> {
+    Ok(match name {
+        "move" => |account| Operation::Move {
+            from: Location::Cell(fastrand::u32(..CELL_COUNT)),
+            to: Location::Account(account.into()),
+            quantity: "ore".into(),
+            amount: 1.into(),
+        },
+        "source" => |account| Operation::Source {
+            to: Location::Account(account.into()),
+            quantity: "ore".into(),
+            amount: 1.into(),
+            reason: "benchmark".into(),
+        },
+        "put" => |account| Operation::Put {
+            account: Some(account.into()),
+            key: "position".into(),
+            value: StateValue(vec![1; 64]),
+            expected_version: None,
+        },
+        _ => {
+            return Err(format!(
+                "OPERATION is {name:?}; expected move, source or put"
+            ));
+        }
+    })
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let cluster_file = ClusterFile::load(arguments.next().ok_or("CLUSTER_FILE is missing")?)?;
@@ -129,6 +157,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let load = Load {
         client: Client::new(ClientConfig::from(&cluster_file))?,
         account_count,
+        create_operation: select_operation(arguments.next().as_deref().unwrap_or("move"))?,
         end_time: start_time + Duration::from_secs(duration_s),
     };
     let mut builder = match thread_count {

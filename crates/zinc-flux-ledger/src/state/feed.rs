@@ -17,6 +17,7 @@ use crate::{
 
 /// The index of [`Operation::Notice`].
 const NOTICE_TAG: u8 = 13;
+const TYPICAL_NOTICE_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Feed {
@@ -86,7 +87,7 @@ impl Feed {
             caller: NOTICE_CALLER.to_owned(),
             operations: vec![Operation::Notice(notice)],
         };
-        let (outputs, mut bytes) = Default::default();
+        let (outputs, mut bytes) = (Vec::new(), Vec::with_capacity(TYPICAL_NOTICE_BYTES));
         let outcome = CommandOutcome::Applied { outputs };
         write_value(
             &FeedEntry {
