@@ -33,8 +33,12 @@ PROBE_STATUSES = {
 
 def list_check_names(history: History) -> tuple[str, ...]:
     """Returns the checks for which the run must have produced input."""
-    has_archive = any(setup.get("has_archive") for setup in history.select_events("setup"))
-    return CHECK_NAMES + (ARCHIVE_CHECK_NAMES if has_archive else ())
+    setups, names = history.select_events("setup"), list(CHECK_NAMES)
+    if any(setup.get("has_archive") for setup in setups):
+        names += ARCHIVE_CHECK_NAMES
+    if any(setup.get("has_wake_rates") for setup in setups):
+        names.append("wake_rates")
+    return tuple(names)
 
 
 def check_history(history: History, checks_conservation: bool = True) -> Report:

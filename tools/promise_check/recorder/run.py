@@ -45,7 +45,8 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
     # An earlier release may have no archive, and another cluster may have its own.
     has_archive = cluster is not None and session.binary == options.binary
     names = workload.describe_names()
-    session.history.append_event("setup", seed=options.seed, has_archive=has_archive, **names)
+    features = {"has_archive": has_archive, "has_wake_rates": session.has_format_4}
+    session.history.append_event("setup", seed=options.seed, **features, **names)
     if has_archive:
         archivers = Archivers(session, options.output_directory, random.Random(options.seed))
         try:
