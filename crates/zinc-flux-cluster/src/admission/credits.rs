@@ -19,6 +19,11 @@ use crate::message::RequestError;
 
 /// The time from submission to response, beyond which a flow's further commands are refused.
 const MAX_DELAY: Duration = Duration::from_millis(100);
+/// Once a request has taken `SLOW_DELAY`, the minimum credit is at most what the flow is served in
+/// `MAX_SLOW_DELAY`. Later requests would time out in the queue, and be executed beside their retries.
+const SLOW_DELAY: Duration = Duration::from_millis(500);
+const MAX_SLOW_DELAY: Duration = Duration::from_secs(2);
+const MIN_SLOW_CREDIT: usize = 32 << 10;
 /// A flow that is refused after this long without a response has an outage, and not an overload.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A refused caller returns well before its backlog has drained.
@@ -34,6 +39,7 @@ pub(crate) struct Ticket {
     region: RegionId,
     /// The flow's `admitted_cost` with this request.
     position: u64,
+    admission_time: Duration,
     /// What it counts against the work limit.
     work: Duration,
 }
@@ -47,7 +53,11 @@ struct Flow {
     served_position: u64,
     /// The served cost, which decays with the time constant `max_delay`, as of `service_time`.
     recent_cost: f64,
+    /// The same with the time constant `MAX_SLOW_DELAY`.
+    sustained_cost: f64,
     service_time: Duration,
+    /// Whether the latest request that was served in its turn took `SLOW_DELAY`.
+    is_slow: bool,
     /// When a request was last served, or the flow ceased to be idle.
     progress_time: Duration,
     /// Nothing is admitted before this time.
@@ -55,9 +65,18 @@ struct Flow {
 }
 
 impl Flow {
-    fn compute_recent_cost(&self, now: Duration, max_delay: Duration) -> f64 {
+    /// Returns what remains at `now` of a `cost` as of `service_time`.
+    fn decay_cost(&self, now: Duration, cost: f64, time_constant: Duration) -> f64 {
         let age = now.saturating_sub(self.service_time);
-        self.recent_cost * (-age.div_duration_f64(max_delay)).exp()
+        cost * (-age.div_duration_f64(time_constant)).exp()
+    }
+
+    fn limit_min_credit(&self, now: Duration, min_credit: usize) -> usize {
+        if !self.is_slow || self.held_cost == 0 {
+            return min_credit;
+        }
+        let sustained_cost = self.decay_cost(now, self.sustained_cost, MAX_SLOW_DELAY);
+        min_credit.min(MIN_SLOW_CREDIT.max(sustained_cost as usize))
     }
 }
 
@@ -124,10 +143,16 @@ impl CreditTable {
         let flow = (caller.and_then(|caller| caller.flows.get(&region))).unwrap_or(&idle_flow);
         let free_cost = self.max_total_cost.saturating_sub(self.held_cost);
         let share = (2 * free_cost).saturating_sub(caller.map_or(0, |caller| caller.held_cost));
-        let recent_cost = flow.compute_recent_cost(now, self.max_delay + self.commit_allowance);
+        let recent_cost = flow.decay_cost(
+            now,
+            flow.recent_cost,
+            self.max_delay + self.commit_allowance,
+        );
         let queued_cost = (flow.admitted_cost - flow.served_position).min(flow.held_cost as u64);
-        let credit =
-            (self.min_credit.max(recent_cost as usize)).saturating_sub(queued_cost as usize);
+        let credit = (flow
+            .limit_min_credit(now, self.min_credit)
+            .max(recent_cost as usize))
+        .saturating_sub(queued_cost as usize);
         let credit = credit
             .min(share.saturating_sub(flow.held_cost))
             .min(free_cost);
@@ -238,6 +263,7 @@ impl CreditTable {
         });
         if flow.held_cost == 0 {
             (flow.progress_time, flow.served_position) = (now, flow.admitted_cost);
+            flow.is_slow = false;
         }
         flow.admitted_cost += cost as u64;
         flow.held_cost += cost;
@@ -248,6 +274,7 @@ impl CreditTable {
             cost,
             region,
             position: flow.admitted_cost,
+            admission_time: now,
             work: Duration::ZERO,
         })
     }
@@ -262,7 +289,12 @@ impl CreditTable {
         self.work_limit.record_completion(ticket.work);
         if is_served {
             let max_delay = self.max_delay + self.commit_allowance;
-            flow.recent_cost = flow.compute_recent_cost(now, max_delay) + ticket.cost as f64;
+            let cost = ticket.cost as f64;
+            flow.recent_cost = flow.decay_cost(now, flow.recent_cost, max_delay) + cost;
+            flow.sustained_cost = flow.decay_cost(now, flow.sustained_cost, MAX_SLOW_DELAY) + cost;
+            if ticket.position > flow.served_position {
+                flow.is_slow = now >= ticket.admission_time + SLOW_DELAY + self.commit_allowance;
+            }
             (flow.service_time, flow.progress_time) = (now, now);
             flow.served_position = flow.served_position.max(ticket.position);
         }
@@ -381,6 +413,23 @@ mod tests {
             let delay_ms = queue.len() / served_count_per_ms;
             assert!((95..=100).contains(&delay_ms), "delay_ms is {delay_ms}");
         }
+    }
+
+    #[test]
+    fn slow_flow_gets_less_than_the_minimum_credit() {
+        let (mut table, mut queue) = (create_table(8 << 20, 64 << 20), VecDeque::new());
+        let mut max_delay = Duration::ZERO;
+        for step in 0..2000 {
+            let now = START + step * Duration::from_millis(10);
+            queue.extend((0..4).filter_map(|_| table.admit_request(now, REGION, "a", 1024).ok()));
+            let ticket = queue.pop_front().unwrap();
+            max_delay = max_delay.max(now - ticket.admission_time);
+            table.release_ticket(now, ticket, true);
+        }
+        assert!(
+            (1900..2100).contains(&max_delay.as_millis()),
+            "{max_delay:?}"
+        );
     }
 
     #[test]
