@@ -1,8 +1,6 @@
 # N651: no present region can replace the heir of a blocked removal
 
-**Found by** a test of the fix of [N560](bug-N560-replaced-removal-deadlocks.md).
-
-**Symptom.** A removal is blocked, because its heir has become too small. A second removal waits for a delivery to the sealed region, and further changes
+**Symptom.** This follows from the fix of [N560](bug-N560-replaced-removal-deadlocks.md). A removal is blocked, because its heir has become too small. A second removal waits for a delivery to the sealed region, and further changes
 wait behind that one. `region remove` with another heir then gets 409 for each region that one of them involves, which in a small world is every region.
 
 **Cause.** A replacement runs after every pending change that shares its heir, and would deadlock behind one that waits for the sealed region.

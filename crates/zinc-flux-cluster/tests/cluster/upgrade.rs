@@ -161,6 +161,26 @@ fn outdated_node_that_joins_at_any_step_of_a_finalization_is_no_member_of_an_upg
     assert_eq!(outcomes.len(), 2);
 }
 
+/// An answer would stop the node, so none arrives.
+#[test]
+fn outdated_node_that_receives_nothing_counts_as_silent() {
+    let mut cluster = start_upgraded_world(3);
+    let disk = cluster.nodes[2].disk.capture_image();
+    (cluster.execute_control(0, ControlRequest::FinalizeUpgrade)).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.kill_process(2);
+    for node in &mut cluster.nodes[..2] {
+        node.peer_delays.insert(2, Duration::from_secs(3600));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    cluster.nodes[2].disk = SimulatedFileSystem::from_image(disk);
+    cluster.nodes[0].senders.clear();
+    install_release(&mut cluster, 2, FORMAT_VERSION);
+    cluster.wait_until(5, |cluster| cluster.nodes[0].senders.contains(&2));
+    assert!(!cluster.nodes[2].was_refused);
+    assert!(!(cluster.get_core(0).get_replication()).is_reachable(NodeId(2)));
+}
+
 #[test]
 fn finalization_without_the_directory_fails_and_leaves_nothing_behind() {
     let mut cluster = start_upgraded_world(3);
