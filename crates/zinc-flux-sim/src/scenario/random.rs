@@ -25,6 +25,8 @@ impl Scenario {
             // Five or more nodes then use an overlay with paths of up to three hops.
             for tuning in &mut scenario.options.tunings {
                 tuning.max_full_mesh_node_count = 4;
+                // Otherwise the searches and deliveries of most seeds would soon bypass it.
+                tuning.max_trade_connection_count = [0, 2, 1024, 1024][(seed / 3 % 4) as usize];
             }
         }
         scenario

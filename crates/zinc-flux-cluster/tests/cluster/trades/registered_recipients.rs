@@ -87,3 +87,12 @@ fn an_acceptance_that_waits_for_its_offer_joins_the_same_record() {
     assert_eq!(entries.len(), 3);
     assert_eq!(state.get_applied_index(), applied_index + 1);
 }
+
+#[test]
+fn a_transfer_to_an_id_that_is_only_claimed_is_refused() {
+    let (mut cluster, account) = (start_market(), find_shard_account(1));
+    let request = RegionRequest::ClaimAccounts(vec![account]);
+    (cluster.execute_region_request(RegionId(8), request)).unwrap();
+    let refusal = Refusal::RecipientNotFound { account };
+    assert_eq!(pay_recipient(&mut cluster, account), Ok(Some(refusal)));
+}

@@ -12,7 +12,7 @@ use zinc_flux_cluster::{
     GroupId, NodeCore, RegionRequest, RegionResponse, Request, RequestError, RequestResult,
     Response,
 };
-use zinc_flux_ledger::{CommandBatch, CommandError, CommandReply, RegionId};
+use zinc_flux_ledger::{Command, CommandBatch, CommandError, CommandReply, Operation, RegionId};
 
 use super::batches::AddressedBatch;
 use super::replies::{ReplyAddresses, ReplyQueue};
@@ -24,6 +24,8 @@ use crate::http::registry::Registry;
 
 /// A leader executes a batch in one step, and creating an account takes ten times as long as a move.
 const MAX_SLOW_BATCH_LENGTH: usize = 144;
+/// The acceptances of one slow batch share at most this many requests.
+const MAX_ACCEPTANCE_BATCH_COUNT: usize = 16;
 /// In a smaller batch, a lookup delays few other commands, and a second submission would cost a commit.
 const MIN_LARGE_BATCH_LENGTH: usize = 16;
 
@@ -34,27 +36,34 @@ pub(super) fn create_requests(
     core: &NodeCore,
     mut batches: Vec<AddressedBatch>,
 ) -> Vec<(Request, ResponseCallback)> {
-    let mut slow_batches = Vec::new();
+    let (mut slow_batches, mut acceptance_batches) = (Vec::new(), Vec::new());
     for batch in &mut batches {
         let leader = core.get_leader_hint(GroupId(batch.region));
         batch.is_forwarded = leader != Some(replies.server.node.get_config().node_id);
         let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
         let is_large = batch.commands.len() >= indexes.len() + MIN_LARGE_BATCH_LENGTH;
+        let (start, is_slow) = (slow_batches.len(), indexes.len() == batch.commands.len());
         split_off_slow_batches(batch, &indexes, &mut slow_batches);
+        for slow_batch in (slow_batches[start..].iter_mut()).chain(is_slow.then_some(&mut *batch)) {
+            acceptance_batches.extend(split_off_acceptances(slow_batch));
+        }
         if is_large {
             batch.commands.skip_lookups();
         }
     }
-    (batches.into_iter().chain(slow_batches))
-        .map(|batch| {
-            create_request(
-                replies.clone(),
-                batch,
-                core.get_cluster_view().clone(),
-                None,
-            )
-        })
-        .collect()
+    (batches
+        .into_iter()
+        .chain(slow_batches)
+        .chain(acceptance_batches))
+    .map(|batch| {
+        create_request(
+            replies.clone(),
+            batch,
+            core.get_cluster_view().clone(),
+            None,
+        )
+    })
+    .collect()
 }
 
 /// Moves the commands at the ascending `indexes` to `slow_batches`, but leaves `batch` at least one.
@@ -70,6 +79,32 @@ fn split_off_slow_batches(
     );
     slow_batches.extend(chunks.filter_map(|chunk| batch.split_off_commands(chunk)));
     slow_batches[start..].reverse();
+}
+
+/// Moves the acceptances of the slow `batch` into small batches. Each may wait for its offer much longer
+/// than the other commands do for the registry.
+fn split_off_acceptances(batch: &mut AddressedBatch) -> Vec<AddressedBatch> {
+    let is_acceptance = |command: &Command| {
+        (command.operations.iter())
+            .any(|operation| matches!(operation, Operation::AcceptOffer { .. }))
+    };
+    if !(batch.commands.get_general_commands().iter()).any(is_acceptance) {
+        return Vec::new();
+    }
+    let commands = batch.commands.list_commands().enumerate();
+    let indexes = Vec::from_iter(
+        commands.filter_map(|(index, command)| is_acceptance(&command).then_some(index)),
+    );
+    let mut all_acceptances = batch.split_off_commands(&indexes);
+    let acceptances = all_acceptances.as_mut().unwrap_or(batch);
+    let positions = Vec::from_iter(0..indexes.len());
+    let chunks = positions.chunks(indexes.len().div_ceil(MAX_ACCEPTANCE_BATCH_COUNT));
+    let batches = Vec::from_iter(
+        chunks
+            .rev()
+            .filter_map(|chunk| acceptances.split_off_commands(chunk)),
+    );
+    Vec::from_iter(all_acceptances.into_iter().chain(batches.into_iter().rev()))
 }
 
 fn take_command_results(result: RequestResult) -> ApiResult<CommandResults> {

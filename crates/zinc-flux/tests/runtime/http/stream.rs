@@ -499,3 +499,27 @@ async fn read_binary_reply(socket: &mut BufReader<TcpStream>) -> Value {
     socket.read_exact(&mut body).await.unwrap();
     json!(binary::decode_reply(&body).unwrap())
 }
+
+/// The acceptance waits 0.5 s for its offer. A stalled disk can outlast that, so the test has several attempts.
+#[tokio::test]
+async fn command_that_needs_the_registry_does_not_wait_for_an_offer_of_its_batch() {
+    let cluster = HttpCluster::start(1);
+    assert_eq!(
+        cluster.post_new_command(json!([build_mine(42, 1)])).await.0,
+        200
+    );
+    let acceptance = json!({"type": "accept_offer", "account": "42", "from_account": "1", "offer": "9", "give": {}, "take": {}});
+    for new_account in 100..110 {
+        let lines =
+            format_new_line(acceptance.clone()) + &format_new_line(build_mine(new_account, 1));
+        let (_writer, mut replies) =
+            open_stream(&cluster, &cluster.client_config.token, &lines).await;
+        if replies.read_results(1).await[0].0 == 200 {
+            return assert_eq!(
+                replies.read_results(1).await[0].1["code"],
+                "offer_not_found"
+            );
+        }
+    }
+    panic!("each creation was answered after the acceptance");
+}
