@@ -23,7 +23,7 @@ The changes within a row were not measured apart. The receiver's node went from 
 Another region of that node had a command p99 of 50 and 84 ms before, and 24 and 27 ms after. Lock holds over 2 ms fell from up to 6.4% to up to 1.7%.
 
 **Not built: sending on a cached location.** It would save the trace, but a transfer to a closed account would get 200 and return, where the manual promises
-`recipient_not_found`.
+`recipient_not_found`. Transfers now leave on [the registry's entry](world-wide-commands.md) instead.
 
 ## What limits it
 
