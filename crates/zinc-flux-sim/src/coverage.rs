@@ -43,6 +43,8 @@ pub enum FaultPath {
     MembershipChanged,
     /// A group compacted its log.
     LogCompacted,
+    /// A job applied a leader's records while it executed further writes.
+    CommitJobFinished,
     /// A tick was refused because too many records were uncommitted.
     TickBackpressure,
     /// A host dropped a tick after writing to it.

@@ -223,6 +223,9 @@ impl Process {
         for (_, job) in
             (self.background_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
         {
+            if job.get_class() == JobClass::Commit {
+                context.coverage.mark_path(FaultPath::CommitJobFinished);
+            }
             self.role.get_core_mut().finish_background_job(now, job);
         }
         if environment.load_start.is_some() {
