@@ -22,9 +22,19 @@ const MAX_UPLOAD_BYTES: usize = 24 << 20;
 /// The part of a snapshot with blobs that one request transfers.
 const PART_BYTES: usize = 4 << 20;
 const CONCURRENT_PART_COUNT: usize = 2;
+const STATUS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 const MAX_ATTEMPT_COUNT: usize = 5;
 
 pub struct TransferGroup(Semaphore);
+
+/// Names the problems of `region`, because a response that fails after its first bytes has no cause.
+async fn explain_incomplete_cut(client: &Client, region: u32) -> Failure {
+    let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await;
+    let problems = (status.into_iter().flatten()).flat_map(|status| status.problems);
+    let causes = problems.filter(|problem| problem.regions.contains(&region));
+    let causes = String::from_iter(causes.map(|problem| format!(" ({})", problem.message)));
+    Failure::Incomplete(format!("the cut is incomplete at region {region}{causes}"))
+}
 
 impl TransferGroup {
     pub fn new() -> Self {
@@ -126,9 +136,11 @@ impl TransferGroup {
         let download_part = async |offset: usize, max_bytes: Option<usize>| {
             let download =
                 async || (client.read_cut_snapshot_part(region, epoch, offset, max_bytes)).await;
-            (self.run_transfer(0, download).await).with_context(|| {
-                Failure::Incomplete(format!("the cut is incomplete at region {region}"))
-            })
+            match self.run_transfer(0, download).await {
+                Ok(part) => Ok(part),
+                Err(error) => Err(anyhow::Error::from(error)
+                    .context(explain_incomplete_cut(client, region).await)),
+            }
         };
         let first_part = download_part(0, Some(PART_BYTES)).await?;
         if first_part.len() != PART_BYTES {

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::archive::Archive;
-use crate::harness::{Cluster, Workspace, build_source};
+use crate::harness::{Cluster, Workspace, build_source, list_elements, wait_until};
 
 const ACCOUNT_COUNT: u64 = 12_000;
 
@@ -19,6 +19,10 @@ fn generate_profile(account: u64) -> String {
 }
 
 fn start_large_world() -> Cluster {
+    start_large_world_on(3)
+}
+
+fn start_large_world_on(node_count: usize) -> Cluster {
     let mut records = vec![
         json!({"world": {"name": "large"}}),
         json!({"quantity": {"name": "ore"}}),
@@ -33,7 +37,10 @@ fn start_large_world() -> Cluster {
     let workspace = Workspace::new();
     let text: String = records.iter().map(|record| format!("{record}\n")).collect();
     fs::write(workspace.get_path("world.jsonl"), text).unwrap();
-    let cluster = Cluster::start_in(workspace, "--import world.jsonl --nodes 3");
+    let cluster = Cluster::start_in(
+        workspace,
+        &format!("--import world.jsonl --nodes {node_count}"),
+    );
     (cluster.connect_api()).apply_command(1, json!([build_source(7, "ore", 100, "wage")]));
     cluster
 }
@@ -154,6 +161,53 @@ fn a_salvage_holds_every_account_although_each_disk_has_a_damaged_blob() {
     (cluster.workspace).run_command("salvage --accept-data-loss --output world.backup");
     (cluster.workspace).run_command("export export.jsonl --backup world.backup");
     check_export(&cluster);
+}
+
+#[test]
+fn one_node_names_a_damaged_blob_and_its_salvage_names_the_lost_entries() {
+    const DAMAGED_ACCOUNT: u64 = 5001;
+    let cluster = start_large_world_on(1);
+    let profile = generate_profile(DAMAGED_ACCOUNT);
+    for path in list_packs(&cluster, 0) {
+        let contents = fs::read(&path).unwrap();
+        // A checksum may interrupt the profile once.
+        let offset = (profile.as_bytes().chunks(500))
+            .find_map(|part| contents.windows(500).position(|bytes| bytes == part));
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        offset.inspect(|&offset| file.write_all_at(b"damage", offset as u64).unwrap());
+    }
+    let (api, workspace) = (cluster.connect_api(), &cluster.workspace);
+    let (status, problem) = api.get_resource(&format!("/v1/accounts/{DAMAGED_ACCOUNT}"));
+    assert_eq!(status, 409, "{problem}");
+    wait_until("status names the damaged region", || {
+        let problems = api.get_resource("/v1/status").1["problems"].take();
+        (list_elements(&problems).iter())
+            .any(|problem| problem["severity"] == "critical" && problem["regions"] == json!([1]))
+    });
+
+    workspace.assert_failure("backup world.backup --timeout 2s", 3, "has a damaged blob");
+
+    let report =
+        workspace.run_json_command("salvage --accept-data-loss --output world.backup");
+    let adjustments = list_elements(&report["adjustments"]);
+    assert!(
+        adjustments
+            .iter()
+            .all(|adjustment| adjustment["kind"] == "lost_account_state"),
+        "{report}"
+    );
+    assert!((1..12).contains(&adjustments.len()), "{report}");
+    workspace.run_command("export export.jsonl --backup world.backup");
+    let text = fs::read_to_string(workspace.get_path("export.jsonl")).unwrap();
+    assert!(!text.contains(&profile));
+    assert_eq!(
+        text.matches("\"balances\":").count(),
+        ACCOUNT_COUNT as usize
+    );
+    assert_eq!(
+        text.matches("{\"state\":").count() + adjustments.len(),
+        ACCOUNT_COUNT as usize
+    );
 }
 
 #[test]
