@@ -21,6 +21,12 @@ The default of 768 MiB leaves the documented retention to about 120 busy regions
 
 A pass over the replicas begins only after the log has grown by a 64th of the budget, and visits 256 per slice. An idle node thus makes almost none.
 
+## Result
+
+`hour_of_trades.toml` ran for 80 s with 60 regions and 12,000 commands/s, once with the default and once with `--tuning retained_command_bytes=16777216`. Both passed their checks,
+and the largest node had 377 and 214 MiB. The host was too loaded to compare latencies: both runs had a p99 of 5 s, against 64 ms in 25 s on reserved cores.
+No run has reached the default budget.
+
 ## What is left
 
 The last 4,096 keys take about 1 MB if each is in its own bucket, as below 4 commands/s, and up to 8 MiB with `get` results of 2 KiB. A node with tens of thousands of

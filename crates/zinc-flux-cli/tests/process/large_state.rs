@@ -187,8 +187,7 @@ fn one_node_names_a_damaged_blob_and_its_salvage_names_the_lost_entries() {
 
     workspace.assert_failure("backup world.backup --timeout 2s", 3, "has a damaged blob");
 
-    let report =
-        workspace.run_json_command("salvage --accept-data-loss --output world.backup");
+    let report = workspace.run_json_command("salvage --accept-data-loss --output world.backup");
     let adjustments = list_elements(&report["adjustments"]);
     assert!(
         adjustments

@@ -2,7 +2,7 @@
 //!
 //! Invariant: besides what the path holds at its shortest response time, about `base_bytes` wait in its
 //! queues. A long path is therefore filled, and a commit on the same connection waits no longer than on
-//! a short one. See `journal/repair-speed.md`.
+//! a short one. See `journal/large-state-limits.md`.
 
 use std::time::Duration;
 

@@ -16,6 +16,10 @@ use super::TickContext;
 const FRAME_HZ: f64 = 60.0;
 /// The number of slow regions that share a frame before another frame is used.
 const REGIONS_PER_PHASE: usize = 4;
+/// A region with a long period uses only every second to fourth frame, which leaves it this many phases.
+/// A node with many such regions then wakes and syncs less often.
+const MIN_PHASE_COUNT: f64 = 120.0;
+const MAX_PHASE_FRAME_COUNT: f64 = 4.0;
 /// Its multiples modulo 1 are evenly spread for any count.
 const INVERSE_GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 /// A tick is long if the region's previous one took this long, or if it is the first.
@@ -78,7 +82,9 @@ impl Timetable {
         let count = (self.period_counts.entry(tick_rate.get_period())).or_default();
         let same_rate_count = std::mem::replace(count, *count + 1);
         let phase = ((same_rate_count / REGIONS_PER_PHASE) as f64 * INVERSE_GOLDEN_RATIO).fract();
-        let origin_s = self.origin_s + (phase * period_s * FRAME_HZ).floor() / FRAME_HZ;
+        let frame_count = (period_s * FRAME_HZ / MIN_PHASE_COUNT).floor();
+        let phase_hz = FRAME_HZ / frame_count.clamp(1.0, MAX_PHASE_FRAME_COUNT);
+        let origin_s = self.origin_s + (phase * period_s * phase_hz).floor() / phase_hz;
         let mut due_time = compute_next_grid_time(now, origin_s, period_s);
         let last_tick_time = previous.as_ref().and_then(|timing| timing.last_tick_time);
         if previous.is_none_or(|timing| timing.tick_rate < tick_rate) {
@@ -255,6 +261,16 @@ mod tests {
         let frames = ticks.chunk_by(|left, right| left.scheduled_time == right.scheduled_time);
         assert_eq!((ticks.len(), frames.clone().count()), (180, 60));
         assert_eq!(frames.map(<[_]>::len).max(), Some(1 + REGIONS_PER_PHASE));
+    }
+
+    #[test]
+    fn many_regions_with_a_long_period_share_every_fourth_frame() {
+        let mut timetable = build_timetable(1.0, &[0.1; 6000]);
+        collect_ticks(&mut timetable, 10);
+        let ticks = collect_ticks(&mut timetable, 20);
+        let frames = ticks.chunk_by(|left, right| left.scheduled_time == right.scheduled_time);
+        assert_eq!((ticks.len(), frames.clone().count()), (6000, 150));
+        assert!(frames.map(<[_]>::len).max() <= Some(48));
     }
 
     #[test]
