@@ -17,12 +17,14 @@ use self::node_groups::NodeGroups;
 use self::restart_history::{CrashLoop, RestartHistory};
 use super::placement::is_same_node_set;
 use crate::config::NodeRole;
+use crate::delay_meter::{Delay, NodeDelays};
 use crate::message::peer::{Demotion, GroupReport, NodeReport, ReplicaSummary, ReportContinuity};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes, ShardId};
 
 /// A node is live for this long after a report.
 pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 struct NodeObservation {
@@ -330,13 +332,17 @@ impl Observations {
 
     /// Returns whether the fast ticks of most leaders commit after over [`MAX_TICK_DELAY`], as without spare CPU.
     pub fn is_median_node_late(&self) -> bool {
-        let get_delay = |&node| Some(self.get_live_report(node)?.delays.tick?.sustained);
-        let delays = self.nodes.keys().filter_map(get_delay);
-        2 * delays
-            .clone()
-            .filter(|&delay| delay > MAX_TICK_DELAY)
-            .count()
-            > delays.count()
+        self.is_median_delay_above(|delays| delays.tick, MAX_TICK_DELAY)
+    }
+
+    /// Returns whether the timers of most nodes are late too, which their physics does not explain.
+    pub fn lacks_cpu(&self) -> bool {
+        self.is_median_node_late() && self.is_median_delay_above(|delays| delays.timer, MAX_TIMER_DELAY)
+    }
+
+    fn is_median_delay_above(&self, get_delay: fn(&NodeDelays) -> Option<Delay>, limit: Duration) -> bool {
+        let delays = (self.nodes.keys()).filter_map(|&node| get_delay(&self.get_live_report(node)?.delays));
+        2 * delays.clone().filter(|delay| delay.sustained > limit).count() > delays.count()
     }
 
     /// Returns whether `node` is live, and most nodes have another role.

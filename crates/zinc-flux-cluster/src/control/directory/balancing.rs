@@ -201,11 +201,13 @@ impl Balancer {
             .count();
         let is_stable = unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
         let earlier_changes = planner.get_changes().clone();
-        planner.plan_relief(budgeted_count);
+        // Preemption makes ticks seem costly, and the copies would need CPU that no machine has.
+        let lacks_cpu = observations.lacks_cpu();
+        planner.plan_relief(if lacks_cpu { 0 } else { budgeted_count });
         planner.record_cause("relief");
         let consolidation_count = self.budget.count_consolidation_moves(now);
         let has_surplus =
-            planner.plan_consolidation(if is_stable { consolidation_count } else { 0 });
+            planner.plan_consolidation(if is_stable && !lacks_cpu { consolidation_count } else { 0 });
         planner.record_cause("packing");
         self.budget.record_surplus(now, has_surplus);
         let packing_moves = (planner.get_changes().iter())

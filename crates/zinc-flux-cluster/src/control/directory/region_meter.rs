@@ -11,6 +11,8 @@ const SMOOTHING_FACTOR: f64 = 0.2;
 pub(super) const MIN_COMMAND_COST: Duration = Duration::from_micros(5);
 /// The time that a storage leader takes for one tick of a remote host, whatever its physics costs.
 const STORAGE_TICK_COST: Duration = Duration::from_micros(150);
+/// A shorter interval between two reports may hold no batch of commands, or a single one.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const BYTES_PER_ACCOUNT: u64 = 512;
 
 /// Returns `value` after `sample`. The first sample is taken whole.
@@ -27,7 +29,7 @@ pub(super) struct RegionMeter {
     tick_cost: Duration,
     /// The tick periods of the previous two rounds.
     previous_periods: [Duration; 2],
-    /// The commands per second since the previous round.
+    /// The commands per second between the latest two samples.
     pub latest_command_rate: Option<f64>,
     commands_per_s: Option<f64>,
     command_cost: Option<Duration>,
@@ -43,25 +45,28 @@ impl RegionMeter {
         !self.tick_cost.is_zero()
     }
 
-    /// Takes the command count of the latest `status`, once per round.
-    pub fn count_commands(&mut self, now: Duration, status: &RegionStatus) {
-        if let Some((time, count)) = self.command_sample.replace((now, status.command_count))
-            && now > time
+    /// Takes the command count of the latest `status`, which is as of `report_time`, once per round.
+    pub fn count_commands(&mut self, report_time: Duration, status: &RegionStatus) {
+        if (self.command_sample).is_some_and(|(time, _)| report_time < time + MIN_SAMPLE_INTERVAL) {
+            return;
+        }
+        if let Some((time, count)) = self
+            .command_sample
+            .replace((report_time, status.command_count))
         {
-            let rate =
-                status.command_count.saturating_sub(count) as f64 / (now - time).as_secs_f64();
+            let duration = report_time - time;
+            let rate = status.command_count.saturating_sub(count) as f64 / duration.as_secs_f64();
             self.latest_command_rate = Some(rate);
             let load = rate * MIN_COMMAND_COST.as_secs_f64();
             self.min_command_load = smooth_value(Some(self.min_command_load), load).max(load);
         }
     }
 
-    /// Adds the latest rate to the smoothed one, and returns that.
-    pub fn update_command_rate(&mut self) -> f64 {
+    /// Adds the latest rate to the smoothed one.
+    pub fn update_command_rate(&mut self) {
         if let Some(rate) = self.latest_command_rate {
             self.commands_per_s = Some(smooth_value(self.commands_per_s, rate));
         }
-        self.commands_per_s.unwrap_or(0.0)
     }
 
     /// Charges `command_cost` for each command, or else the previous cost.
