@@ -23,6 +23,10 @@ struct Outcome {
     report: Report,
     /// The leaderships after each region's first.
     leader_change_count: usize,
+    /// The run time of the latest leader change.
+    last_change_s: f64,
+    /// The first and the last leader of each region.
+    leaders: BTreeMap<RegionId, [u32; 2]>,
     /// The ticks of each region in `RECOVERED_SECONDS`.
     tick_counts: BTreeMap<RegionId, usize>,
 }
@@ -45,10 +49,14 @@ fn simulate(text: &str, overrides: &[&str]) -> Outcome {
     );
     let plan = Arc::new(Plan::new(Workload::parse(text, &overrides).unwrap()).unwrap());
     let (mut builder, mut tick_counts) = (ReportBuilder::new(plan.clone()), BTreeMap::new());
-    let mut acquisition_count = 0;
+    let (mut acquisition_count, mut last_change_s, mut leaders) = (0, 0.0, BTreeMap::new());
     let record_observation = |observation: Observation| {
-        if let Observation::Region(region) = &observation {
-            acquisition_count += usize::from(matches!(region.event, RegionEvent::Acquired { .. }));
+        if let Observation::Region(region) = &observation
+            && matches!(region.event, RegionEvent::Acquired { .. })
+        {
+            acquisition_count += 1;
+            last_change_s = region.time_us as f64 / 1e6;
+            leaders.entry(region.region).or_insert([region.node; 2])[1] = region.node;
         }
         if let Observation::Tick(tick) = &observation
             && RECOVERED_SECONDS.contains(&(tick.begin_us as usize / 1_000_000))
@@ -68,6 +76,8 @@ fn simulate(text: &str, overrides: &[&str]) -> Outcome {
     Outcome {
         report,
         leader_change_count: acquisition_count - plan.world.regions.len(),
+        last_change_s,
+        leaders,
         tick_counts,
     }
 }
@@ -164,4 +174,53 @@ fn every_other_region_keeps_its_rate_beside_a_heavy_one() {
         "{}",
         outcome.leader_change_count
     );
+}
+
+#[test]
+fn the_regions_of_a_slow_zone_leave_within_the_budget() {
+    let faults = "faults=[{at_s=2, duration_s=10, rack_index=0, kind='disk_latency', added_sync_latency_ms=200}]";
+    let outcome = simulate(
+        SLOW_MACHINES,
+        &[faults, "world.column_count=60", "run.duration_s=12"],
+    );
+    let is_slow = |node: u32| node < 24;
+    let slow_count = (outcome.leaders.values())
+        .filter(|nodes| is_slow(nodes[0]))
+        .count();
+    let moved_count = (outcome.leaders.values())
+        .filter(|nodes| nodes[0] != nodes[1])
+        .count();
+    // The budget is 256 at the fault, and as many per minute until the drain has ended.
+    let budget = 256 + (256.0 * (outcome.last_change_s - 2.0) / 60.0) as usize;
+    assert!(
+        budget < slow_count && (256..=budget).contains(&moved_count),
+        "moved_count {moved_count}, budget {budget}, slow_count {slow_count}"
+    );
+}
+
+#[test]
+fn a_paused_machine_keeps_its_regions_only_after_false_alarms_in_several_zones() {
+    let format_pause = |at_s, duration_s, machine| {
+        format!(
+            "{{at_s={at_s}, duration_s={duration_s}, machine_index={machine}, kind='process_pause'}}"
+        )
+    };
+    for (idle_machines, expects_return) in [(&[7, 15, 23][..], true), (&[], false)] {
+        let mut faults = Vec::from_iter(
+            idle_machines
+                .iter()
+                .map(|&machine| format_pause(2, 3, machine)),
+        );
+        faults.push(format_pause(8, 4, 2));
+        let outcome = simulate(SLOW_MACHINES, &[&format!("faults=[{}]", faults.join(","))]);
+        let mut leaders = Vec::from_iter(outcome.leaders.into_values());
+        leaders.retain(|nodes| (6..9).contains(&nodes[0]));
+        assert!(!leaders.is_empty());
+        assert!(
+            leaders
+                .iter()
+                .all(|nodes| (nodes[0] == nodes[1]) == expects_return),
+            "{leaders:?}"
+        );
+    }
 }

@@ -337,12 +337,22 @@ impl Observations {
 
     /// Returns whether the timers of most nodes are late too, which their physics does not explain.
     pub fn lacks_cpu(&self) -> bool {
-        self.is_median_node_late() && self.is_median_delay_above(|delays| delays.timer, MAX_TIMER_DELAY)
+        self.is_median_node_late()
+            && self.is_median_delay_above(|delays| delays.timer, MAX_TIMER_DELAY)
     }
 
-    fn is_median_delay_above(&self, get_delay: fn(&NodeDelays) -> Option<Delay>, limit: Duration) -> bool {
-        let delays = (self.nodes.keys()).filter_map(|&node| get_delay(&self.get_live_report(node)?.delays));
-        2 * delays.clone().filter(|delay| delay.sustained > limit).count() > delays.count()
+    fn is_median_delay_above(
+        &self,
+        get_delay: fn(&NodeDelays) -> Option<Delay>,
+        limit: Duration,
+    ) -> bool {
+        let delays =
+            (self.nodes.keys()).filter_map(|&node| get_delay(&self.get_live_report(node)?.delays));
+        2 * delays
+            .clone()
+            .filter(|delay| delay.sustained > limit)
+            .count()
+            > delays.count()
     }
 
     /// Returns whether `node` is live, and most nodes have another role.

@@ -29,7 +29,7 @@ const MIN_MOVE_COUNT: usize = 16;
 /// The same for moves off slow nodes, by the number of fast regions. In a cluster that is short of CPU, each new
 /// leader would be slow next.
 const FAST_REGIONS_PER_EVACUATION: usize = 2;
-const MIN_EVACUATION_COUNT: usize = 128;
+const MIN_EVACUATION_COUNT: usize = 256;
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 /// The time after a placement change for which a region keeps the cost of its commands.
@@ -206,8 +206,11 @@ impl Balancer {
         planner.plan_relief(if lacks_cpu { 0 } else { budgeted_count });
         planner.record_cause("relief");
         let consolidation_count = self.budget.count_consolidation_moves(now);
-        let has_surplus =
-            planner.plan_consolidation(if is_stable && !lacks_cpu { consolidation_count } else { 0 });
+        let has_surplus = planner.plan_consolidation(if is_stable && !lacks_cpu {
+            consolidation_count
+        } else {
+            0
+        });
         planner.record_cause("packing");
         self.budget.record_surplus(now, has_surplus);
         let packing_moves = (planner.get_changes().iter())
