@@ -51,7 +51,7 @@ pub async fn take_backup(path: &Path, connection: &Connection) -> Result<Audit> 
     retry_evicted_cut(connection.timeout, async || try_backup(&client, path).await).await
 }
 
-/// Repeats `run_attempt` while a region move or a concurrent export evicts its cut.
+/// Repeats `run_attempt` while a stopped node or a concurrent export evicts its cut.
 pub async fn retry_evicted_cut<T>(
     timeout: Duration,
     run_attempt: impl AsyncFn() -> Result<T>,
