@@ -57,13 +57,13 @@ reconnected to each silent peer twice per second, searched for a detour to each 
 Redials and those searches now have a budget per node, and a node that has lost a request is avoided for a minute. Tests cover the first and the last.
 A zone loss on one machine does not reproduce the congestion, so only a full-size run can show whether that suffices. `max_trade_connection_count = 0` turns the connections off.
 
-**A fixed interval of 100 ms** raised the arrival p99 of `offline_payments.toml` to 115 ms, although its nodes receive thousands of payments per second. With the count of 16 it was 72 ms.
+**A fixed interval of 100 ms** raised the arrival p99 of `offline_payments.toml` to 115 ms, although its nodes receive thousands of payments per second. With the count of 16 it was 72 and 58 ms.
 
 ## What limits it
 
 | Load, on the same loaded cores | Result | Limit |
 |---|---|---|
 | `transfer_load`, 9,000 in flight per sender | 394,000 and 404,000/s to one account; 298,000 to 327,000/s to 6,000 | A sender spends a third on applying records and a quarter on executing. A transfer is [not flat](transfer-throughput.md#what-limits-it) |
-| `offline_payments.toml`, 12+10 s | A command p99 of 48 and 50 ms | A transfer's lookup makes it miss the commit of its batch's moves, which costs about 6 ms. The rest was not separated from the host's load |
+| `offline_payments.toml`, 12+10 s | A command p99 of 48, 50 and 40 ms | A transfer's lookup makes it miss the commit of its batch's moves, which costs about 6 ms. The rest was not separated from the host's load |
 | A third of `idle_world_trade.toml` | 33,000 commands/s on 4.7 cores, at a p99 of 270 ms | 140 µs per command in a flat profile. Each has its own record on three cold replicas |
 | One region with the peak's mix | About 75,000 commands/s | The leader's lock, at 11 µs per command. The gate takes a tenth, and applying the records a fifth |
