@@ -35,6 +35,8 @@ pub(crate) struct NodeDelays {
     pub timer: Option<Delay>,
     /// The median duration of a sync.
     pub sync: Option<Delay>,
+    /// Whether its commands lack CPU, if it has any.
+    pub is_short_of_cpu: Option<bool>,
 }
 
 /// Returns how many of a window's `sample_count` samples may exceed its delay.
@@ -168,6 +170,7 @@ impl DelayMeters {
             tick: self.ticks.get_delay(now),
             timer: self.timers.get_delay(now),
             sync: self.syncs.get_delay(now),
+            is_short_of_cpu: None,
         }
     }
 }

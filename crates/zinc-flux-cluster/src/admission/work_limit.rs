@@ -78,6 +78,8 @@ pub(crate) struct WorkLimit {
     reading_time: Duration,
     traffic: Traffic,
     was_late: bool,
+    /// The time of the latest reading that showed a shortage.
+    shortage_time: Option<Duration>,
     /// How long the shortage has lasted, up to twice `max_burst_duration`. It falls half as fast as it rises.
     burst_duration: Duration,
 }
@@ -148,6 +150,12 @@ impl WorkLimit {
         self.traffic.finished_work += work;
     }
 
+    /// Returns whether the node has recently been short of CPU, unless it has had no commands.
+    pub fn find_shortage(&self, now: Duration) -> Option<bool> {
+        let is_recent = |time| now < time + MAX_READING_DURATION;
+        is_recent(self.reading_time).then(|| self.shortage_time.is_some_and(is_recent))
+    }
+
     pub fn record_refusals(&mut self, command_count: usize) {
         self.traffic.refused_count += command_count as u64;
     }
@@ -171,6 +179,7 @@ impl WorkLimit {
             .max(compute_pressure(MAX_TIMER_DELAY, MAX_BACKLOG_AGE))
             .max(reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY));
         let is_short = (is_refusing || pressure > 1.0) && elapsed < MAX_READING_DURATION;
+        self.shortage_time = is_short.then_some(self.reading_time).or(self.shortage_time);
         self.burst_duration = match is_short {
             true => (self.burst_duration + elapsed).min(2 * self.max_burst_duration),
             false => self.burst_duration.saturating_sub(elapsed / 2),
@@ -302,10 +311,16 @@ mod tests {
         node.run_flows(5, flood, read_half_core);
         let [percent] = node.run_flows(10, flood, read_half_core);
         assert!((23..=27).contains(&percent), "{percent}% of two cores");
+        assert_eq!(node.limit.find_shortage(node.now), Some(true));
         let fitting_load = [(0, "a", 1, 4)];
         node.run_flows(1, fitting_load, read_half_core);
         assert_eq!(node.run_flows(3, fitting_load, read_half_core), [100]);
         assert!(node.limit.limit.is_none());
+        assert_eq!(node.limit.find_shortage(node.now), Some(false));
+        assert_eq!(
+            node.limit.find_shortage(node.now + MAX_READING_DURATION),
+            None
+        );
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::replica::{proves_existence, summarize_replica};
 use super::reporting::{GroupReporter, ReportProgress, ReportSources};
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
+use crate::delay_meter::NodeDelays;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{
     Confirmations, Directive, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
@@ -342,7 +343,11 @@ impl Agent {
                 .compute_certificate_expiry(context.now.unix),
             busy_time: self.busy_time,
             delays: match context.config.tuning.avoid_slow_nodes {
-                true => regions.get_delays(context.now.monotonic),
+                true => NodeDelays {
+                    is_short_of_cpu: (context.outbound_requests.credits.lock_table().work_limit)
+                        .find_shortage(context.now.monotonic),
+                    ..regions.get_delays(context.now.monotonic)
+                },
                 false => Default::default(),
             },
             ..NodeReport::default()

@@ -101,6 +101,17 @@ impl SlowNodes {
         (self.region_penalties).retain(|_, penalty| now < penalty.end_time + MAX_PENALTY);
         let (summaries, min_period) = self.summarize_nodes(view, observations, region_loads);
         let mut outliers = self.find_outliers(now, &summaries, min_period);
+        let fast_leaders = summaries
+            .iter()
+            .filter(|(_, summary)| !summary.followers.is_empty());
+        let shortages = fast_leaders.filter_map(|(&node, _)| {
+            let machine = view.members.get(&node)?.descriptor.machine.as_str();
+            Some((
+                machine,
+                observations.get_live_report(node)?.delays.is_short_of_cpu?,
+            ))
+        });
+        let is_excused = is_excused || is_shortage_common(shortages);
         outliers.retain(|&node| !is_excused || self.is_slow(now, node));
         let get_count = |node| self.outlier_round_counts.get(node).copied().unwrap_or(0);
         self.outlier_round_counts =
@@ -233,6 +244,14 @@ impl SlowNodes {
     }
 }
 
+/// Returns whether most of the nodes, on several machines, lack CPU for their commands. The busiest are
+/// then the latest, and moves would only add work. `shortages` has each node's machine and state.
+fn is_shortage_common<'a>(shortages: impl Iterator<Item = (&'a str, bool)>) -> bool {
+    let (short_nodes, other_nodes): (Vec<_>, Vec<_>) =
+        shortages.partition(|&(_, is_short)| is_short);
+    short_nodes.len() > other_nodes.len() && short_nodes.iter().any(|node| *node != short_nodes[0])
+}
+
 /// Returns the nodes whose sustained delay exceeds `min_delay`, a multiple of the median node's, and
 /// `peak_ratio` times its peak. The peak covers pauses that all machines have, but in different seconds.
 fn list_delayed_nodes(
@@ -286,4 +305,28 @@ fn group_by_machine(
         nodes
     });
     slow_nodes.filter(|nodes| !nodes.is_empty()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shortage_of_one_machine_or_of_a_minority_is_not_common() {
+        for (shortages, is_expected) in [
+            (&[("a", true), ("b", true), ("c", false)][..], true),
+            (&[("a", true), ("a", true), ("c", false)], false),
+            (
+                &[("a", true), ("b", true), ("c", false), ("d", false)],
+                false,
+            ),
+            (&[], false),
+        ] {
+            assert_eq!(
+                is_shortage_common(shortages.iter().copied()),
+                is_expected,
+                "{shortages:?}"
+            );
+        }
+    }
 }
