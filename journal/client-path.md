@@ -53,6 +53,8 @@ Batches of 50,000 moves, in commands/s, three alternating runs each:
 - Slots in the operations would save about 0.8 µs in a list, and were left out because they break `vars` and earlier pickles.
 - A generator is exhausted before anything is sent, because its exception would otherwise hide outcomes. Its commands then leave in a burst. With
   `source` operations that ran at 113,000/s, probably because the burst exceeds the region's first credit and the refused commands take the slow path.
+- With flat sources, on six cores of another host, one run gave 181,000/s from a list and 218,000 from a generator. The client is unchanged. Of a list's 4.9 µs per command, 3.2 µs build it before the call, and 1.7 of those are
+  the garbage collector. Only a `Command` that drops its operations after encoding them would avoid that, and it would change what `Command.operations` returns.
 - Futures and coroutines stay near 55,000/s. Each needs a `Future`, with its lock or its task.
 
 ## The benchmark

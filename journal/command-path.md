@@ -20,11 +20,14 @@ That is about 0.35 µs on all nodes, and 0.15 µs under the leader's lock. The m
 
 ## Design
 
-- **Flat batches.** A command with only `move` and `require_account` stays encoded from the stream's thread to the record. Its encoding equals postcard's, so its
+- **Flat batches.** A command with only `move`, `source`, `sink` and `require_account` stays encoded from the stream's thread to the record. Its encoding equals postcard's, so its
   fingerprint and its feed entry do not depend on the path. The fast path handles only success, and leaves refusals, retries and creations to the general one.
   A property test compares the results and the snapshots of both.
 - **Runs.** Consecutive flat commands share a header and are their own effects: 17 bytes each. Keys are looked up and stored 32 at a time.
 - **Prefetching in passes** over page headers, index entries, slots and cells.
+- **Commit jobs.** A busy leader's second apply runs on a thread of its own, while the leader executes the next commands.
+- **Batches that skip lookups.** The leader executes a stream's large batch at once, and the node submits the few unresolved commands again.
+- **Packed runs in the feed**, which are expanded only for a reader.
 - **Midpoint commits**, and **pacing** of the parcels between slow regions.
 
 The stream's wire format is unchanged. One thread decodes all streams with 0.16 cores at 660,000 commands/s, so more threads were not built.
@@ -75,14 +78,76 @@ The second prefetch cannot explain a gain without carries, so the spread between
 
 It is the default because players notice the latency, and the CPU stays below three quarters of 0.3.0's. A third commit per frame was not tried.
 
+## Commit jobs, and batches that skip lookups
+
+The same workload for 3+7 s, with its 2% carries. The nodes and the clients shared six cores of an Emerald Rapids host with a load average of 40 to 100, and a RAM disk. The builds
+alternated, but the same build varied by half, so only the order of the rows is reliable. Later rows include unrelated changes.
+
+| Step | Completed, thousands/s; each run | µs per command, all nodes | Samples of the leader's I/O thread per 1,000 commands/s |
+|---|---|---|---|
+| Before | 480, 438, 478, 400 | 3.5-5.4 | 9.1 |
+| Commit jobs, packed runs in the feed, and flat writes without an undo log | 787, 629, 523 | 3.0-3.3 | 4.7 |
+| Batches that skip lookups, a split that copies ranges, and a remembered range of new keys | 530, 630, 905, 609, 908, 891 | 2.6-3.8 | 3.8 |
+| Replies of a backlog on the HTTP threads. **No gain, so it is not in the code** | 575, 642, 857, 778 | 2.8-3.3 | |
+
+On an idle host with 32 cores and a disk, three runs of 3+12 s went from 487,000-539,000/s to **556,000-652,000/s** with the first two steps. The leader's lock was held for 70% of the time instead of 80%.
+
+The parts of a step were not built separately. These are their shares in profiles before and after, in ns per command on the leader's node:
+
+| Work | Before | After |
+|---|---|---|
+| Second apply under the lock | 470 | Under 20, and 230 on the commit thread |
+| Of that, the feed | 105 | 13 |
+| Checking and rechecking the accounts of batches in the gate | 130 | 35 |
+| Splitting batches | 70 | 25 |
+| Looking up keys | 55 | 60. **The remembered range shows no gain** |
+
+| Other loads, on those six cores | Before | After |
+|---|---|---|
+| `command_load` with sources, per s; one run each | 415,000 | 880,000 |
+| The same with puts of 64 bytes, which are not flat | 175,000 | 226,000 |
+| The mix and the 1 KiB states of `peak_evening.toml`, 192,000/s offered | 136,000, 117,000 | 182,000, 178,000, at 18 µs each |
+| That mix, 96,000/s offered: p50, p99 in ms | | 12.6, 204 |
+| 600,000/s offered with 2% carries: p50, p99 in ms | | 11.4, 60 |
+| `tools/compare_valkey.py`, 3+7 s: Zinc Flux, Valkey | | 715,000/s at 2.7 µs, 221,000/s at 4.4 µs: 3.2 times |
+
+The "after" of this table is the build with the discarded step, except for the first run of the mix.
+
+| Option for the second apply | Verdict |
+|---|---|
+| Defer the records, as a follower does | Frames need the parcels, and lookups read the state a thousand times per second |
+| Log each parcel's contents, and split the state into links and accounts | Not built. It changes the record and every reader of the state |
+| Lend the state, and let frames and reads wait for the job (chosen) | Any other access still recalls the state, so a missed reader costs only time |
+
+| Option for a command whose account has left | Verdict |
+|---|---|
+| Two responses to one request | Not built. Retransmissions, credits and remote hosts all assume one |
+| No split, and a second submission for every such command | It adds a commit to each transfer and creation |
+| A split by the leader's speculative state, and a second submission where that was outdated (chosen) | The second one is frequent only while commands queue |
+
+- **A bug that the simulator found once in over 1,000 seeds:** a job applied ticks together with a later removal of a link, and the exchange gave their lanes to the wrong link. Such a record is now applied alone.
+- Commands bypass the server's handler, which would recall the state. That also bypassed the wait of closures for their report, until it moved to `push_write`.
+- A queue instead of the ordered set of arrivals would save 0.2%, and is quadratic in a record with many arrivals. The leader's copy now keeps no arrivals.
+
 ## What limits the result
 
-The leader's lock is saturated. Without carries its holders spend, in this order: the loads of accounts, the second apply with its keys and feed (about a quarter), the execution,
-and the checks of keys. With carries a command takes 1.7 µs there, so a carry costs the leader's node about 35 µs: ordered sets of IDs, arrivals and departures on two copies of the
-state, splitting nearly every batch for the commands whose account is in transit, and the records of the slow regions that the node also replicates.
+**The targets are missed:** an idle host completes about 600,000 commands/s at 5 µs, the best runs on the other host 900,000 at 2.6 µs, and under that overload the p99 is over 500 ms. The roofline
+is 0.35 µs on all nodes and 0.15 µs under the lock; the lock takes about 0.6 µs in the best runs and 1.2 µs on the idle host.
 
-- Move the leader's second apply to the apply thread. Parcels prevent that today, because frames read them from the committed state.
-- Let the leader answer the ready commands of a batch and keep the others. That removes the split and one lookup.
-- Forwarded results are encoded one by one, and a forwarding follower takes its state back from the apply thread to find slow commands. A flood through followers completes about half as much.
-- Sources, sinks, puts and transfers are not flat.
-- Audits recount all accounts under the lock. The other causes of holds over 2 ms were not profiled.
+The leader's I/O thread is saturated. It holds the lock for three quarters of its time, and writes sockets and replies in the rest.
+
+| Share of that thread, overloaded | |
+|---|---|
+| Flat runs, of which two fifths are keys | 30% |
+| Sockets, TLS and the log | 11% |
+| Replies, of which refusals take a fifth | 10% |
+| General commands, mostly carries and refusals | 8% |
+| Packets, Raft and finished jobs | 9% |
+| The gate, the hint of slow commands and lookups | 8% |
+| Arrivals and sealing | 4% |
+
+- Overload sustains itself. With 500 ms of queueing, 3% of the commands name an account that has left, against 0.4% at 10 ms. Each of those breaks a run of keys, and needs a lookup and a refusal.
+- Why the idle host gains less was not profiled. With a disk, the two I/O threads alternate, so the speculative state may move between the caches of their cores.
+- The next step is a thread that only executes, with the speculative state in its cache and without the node's lock, as a tick has. Moving the replies alone gained nothing on six cores, and was not tried on more.
+- Puts, transfers, offers and carries are general commands, which are objects that five passes read. A carry with 1 KiB of state is encoded twice and decoded on every replica.
+- A forwarding follower still takes its state back from the apply thread to find slow commands.
