@@ -71,9 +71,12 @@ pub struct MoveProgress {
 pub struct TickRateRequest {
     /// Ticks per second.
     pub tick_hz: f64,
-    /// The rates to which occupancy raises `tick_hz`. Without them, the rate is fixed.
+    /// The rates to which occupancy raises `tick_hz`. Without them, the region keeps those that it has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wake: Option<crate::WakeRates>,
+    /// Whether to remove the wake rates, so that the rate is fixed. It excludes `wake`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removes_wake: bool,
 }
 
 /// The options of a recovery.

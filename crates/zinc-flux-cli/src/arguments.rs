@@ -565,11 +565,11 @@ pub enum RegionCommand {
         /// The region's ID
         region: u32,
     },
-    /// Give a region a fixed tick rate, or rates that follow its occupancy
+    /// Set a region's tick rate, and optionally the wake rates that follow its occupancy
     SetRate {
         /// The region's ID
         region: u32,
-        /// Ticks per second; with --occupied, while the region and its neighbors are empty
+        /// Ticks per second; with wake rates, while the region and its neighbors are empty
         #[arg(value_parser = parse_tick_rate)]
         tick_hz: TickRate,
         #[command(flatten)]

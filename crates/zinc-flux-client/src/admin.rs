@@ -128,19 +128,20 @@ impl Client {
             .await
     }
 
-    /// Gives `region` a fixed tick rate, and removes any wake rates.
+    /// Sets the tick rate of `region`, which any wake rates still raise.
     pub async fn set_tick_rate(&self, region: u32, tick_hz: f64) -> Result<(), ClientError> {
-        self.put_rates(region, tick_hz, None).await
+        self.put_rates(region, tick_hz, None, false).await
     }
 
-    /// Makes `region` tick at `empty_hz`, and faster while one of `rates` applies.
+    /// Makes `region` tick at `empty_hz`, and faster while one of `rates` applies. `None` removes them.
     pub async fn set_wake_rates(
         &self,
         region: u32,
         empty_hz: f64,
-        rates: WakeRates,
+        rates: Option<WakeRates>,
     ) -> Result<(), ClientError> {
-        self.put_rates(region, empty_hz, Some(rates)).await
+        let removes_wake = rates.is_none();
+        self.put_rates(region, empty_hz, rates, removes_wake).await
     }
 
     async fn put_rates(
@@ -148,10 +149,15 @@ impl Client {
         region: u32,
         tick_hz: f64,
         wake: Option<WakeRates>,
+        removes_wake: bool,
     ) -> Result<(), ClientError> {
         let request = ApiRequest::for_region(Method::PUT, region, "tick-rate").with_new_key();
         self.transport
-            .fetch_bytes(request.with_json(&TickRateRequest { tick_hz, wake }))
+            .fetch_bytes(request.with_json(&TickRateRequest {
+                tick_hz,
+                wake,
+                removes_wake,
+            }))
             .await
             .map(drop)
     }

@@ -34,4 +34,7 @@ pub struct WakeArguments {
     /// Count the accounts as offline after this many seconds without an arrival or a command
     #[arg(long, value_name = "SECONDS", requires = "occupied")]
     pub idle_timeout_s: Option<NonZeroU32>,
+    /// Remove the region's wake rates, so that the rate is fixed
+    #[arg(long, conflicts_with_all = ["occupied", "neighboring", "idle_timeout_s"])]
+    pub no_wake: bool,
 }

@@ -56,9 +56,15 @@ async fn set_rates(
     tick_rate: TickRate,
     wake: WakeArguments,
 ) -> Result<()> {
+    if wake.no_wake {
+        (client.set_wake_rates(region, tick_rate.get_hz(), None)).await?;
+        return print_line(format!("Region {region} ticks at {tick_rate}."));
+    }
     let Some(occupied) = wake.occupied else {
         client.set_tick_rate(region, tick_rate.get_hz()).await?;
-        return print_line(format!("Region {region} ticks at {tick_rate}."));
+        return print_line(format!(
+            "Region {region} ticks at {tick_rate}. Any wake rates still raise that."
+        ));
     };
     let rates = WakeRates {
         occupied,
@@ -66,7 +72,7 @@ async fn set_rates(
         idle_timeout_s: wake.idle_timeout_s,
     };
     client
-        .set_wake_rates(region, tick_rate.get_hz(), rates.into())
+        .set_wake_rates(region, tick_rate.get_hz(), Some(rates.into()))
         .await?;
     print_line(format!(
         "Region {region} ticks at {tick_rate}, and wakes to {occupied}."

@@ -61,9 +61,10 @@ fn wake_rates_survive_a_failover_a_backup_and_an_export() {
     fs::write(workspace.get_path("dungeon.jsonl"), DUNGEON).unwrap();
     workspace.run_command("region add --import dungeon.jsonl --reason dungeon");
     workspace.assert_failure("region set-rate 2 1 --neighboring 7", 2, "--occupied");
-    workspace
-        .run_command("region set-rate 2 0.25 --occupied 20 --neighboring 7 --idle-timeout-s 900");
-    workspace.run_command("region set-rate 3 2");
+    workspace.run_command("region set-rate 2 1 --occupied 20 --neighboring 7 --idle-timeout-s 900");
+    workspace.run_command("region set-rate 2 0.25");
+    workspace.assert_failure("region set-rate 3 2 --no-wake --occupied 7", 2, "--no-wake");
+    workspace.run_command("region set-rate 3 2 --no-wake");
     let leader = api.find_leader(1);
     cluster.stop_nodes(&[leader], Signal::KILL);
     cluster.restart_nodes(&[leader]);

@@ -90,7 +90,7 @@ pub enum RegionRequest {
     },
     /// Returns `Status`.
     GetStatus,
-    /// Sets a fixed tick rate, and removes any wake rates. Returns `Committed`.
+    /// Sets the tick rate, which any wake rates still raise. Returns `Committed`.
     SetTickRate(TickRate),
     /// Lets a region tick again after repeated physics failures paused it. Returns `Committed`.
     ResumeTicks,
@@ -140,8 +140,8 @@ pub enum RegionRequest {
     SetWakeRates {
         /// The rate while none of `rates` applies.
         empty_rate: TickRate,
-        /// The rates above it.
-        rates: zinc_flux_ledger::WakeRates,
+        /// The rates above it. `None` removes them.
+        rates: Option<zinc_flux_ledger::WakeRates>,
     },
 }
 

@@ -62,14 +62,15 @@ impl WakeTracker {
 }
 
 impl RegionLeader {
-    /// Gives the region a fixed rate between ticks, which then find it overridden.
+    /// Sets the rate between ticks, which then find it overridden. Any wake rates still raise it.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        self.log_rates(tick_rate, None, true);
+        let rates = self.logged.get_wake_state().map(|state| state.rates);
+        self.set_wake_rates(tick_rate, rates);
     }
 
-    /// Like [`set_tick_rate`](Self::set_tick_rate) with `empty_rate`, which `rates` raise.
-    pub fn set_wake_rates(&mut self, empty_rate: TickRate, rates: WakeRates) {
-        self.log_rates(empty_rate, Some(rates), true);
+    /// Like [`set_tick_rate`](Self::set_tick_rate) with `empty_rate`, and replaces the wake rates.
+    pub fn set_wake_rates(&mut self, empty_rate: TickRate, rates: Option<WakeRates>) {
+        self.log_rates(empty_rate, rates, true);
     }
 
     /// Changes the rates. Deferred flow is logged too, because the next tick may be distant.

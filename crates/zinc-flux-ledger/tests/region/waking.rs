@@ -19,7 +19,9 @@ fn create_world(idle_timeout_s: u32) -> World {
         idle_timeout_s: NonZeroU32::new(idle_timeout_s),
     };
     for region in &mut world.regions {
-        region.get_leader().set_wake_rates(build_rate(0.1), rates);
+        region
+            .get_leader()
+            .set_wake_rates(build_rate(0.1), Some(rates));
     }
     world.exchange_until_idle();
     world
@@ -114,6 +116,15 @@ fn neighbor_learns_of_occupancy_although_frames_are_lost() {
 }
 
 #[test]
+fn request_for_a_rate_keeps_the_wake_rates() {
+    let mut world = create_world(0);
+    world.regions[0].get_leader().set_tick_rate(build_rate(2.0));
+    assert_eq!(run_seconds(&mut world, 1, |_| ())[0], 2.0);
+    create_player(&mut world);
+    assert_eq!(run_seconds(&mut world, 1, |_| ())[0], 60.0);
+}
+
+#[test]
 fn tick_changes_the_empty_rate_and_a_fixed_rate_removes_the_wake_rates() {
     let mut world = create_world(0);
     world.regions[1].commit_tick(|tick| tick.set_tick_rate(build_rate(20.0)));
@@ -125,7 +136,7 @@ fn tick_changes_the_empty_rate_and_a_fixed_rate_removes_the_wake_rates() {
         run_seconds(&mut world, 1, |tick| tick.set_wake_rates(None)),
         [1.0, 20.0]
     );
-    world.regions[1].get_leader().set_tick_rate(build_rate(2.0));
+    (world.regions[1].get_leader()).set_wake_rates(build_rate(2.0), None);
     world.regions[0].commit_command(&[carry_player(1)]).unwrap();
     assert_eq!(run_seconds(&mut world, 2, |_| ()), [1.0, 2.0]);
 }

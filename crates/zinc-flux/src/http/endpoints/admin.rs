@@ -79,7 +79,7 @@ pub async fn move_region(
     }))
 }
 
-/// Changes a region's tick rate, and sets or removes its wake rates.
+/// Changes a region's tick rate, and keeps, replaces or removes its wake rates.
 #[utoipa::path(put, path = "/v1/regions/{region}/tick-rate", request_body = TickRateRequest,
     params(KeyQuery),
     responses((status = NO_CONTENT)))]
@@ -90,11 +90,12 @@ pub async fn set_tick_rate(
     JsonBody(body): JsonBody<TickRateRequest>,
 ) -> ApiResult<NoContent> {
     let tick_rate = TickRate::from_hz(body.tick_hz).map_err(ApiError::from_invalid)?;
-    let request = match body.wake {
-        None => RegionRequest::SetTickRate(tick_rate),
-        Some(rates) => RegionRequest::SetWakeRates {
+    let request = match (body.wake, body.removes_wake) {
+        (None, false) => RegionRequest::SetTickRate(tick_rate),
+        (Some(_), true) => return Err(ApiError::from_invalid("removes_wake excludes wake")),
+        (rates, _) => RegionRequest::SetWakeRates {
             empty_rate: tick_rate,
-            rates: (rates.try_into())
+            rates: (rates.map(TryInto::try_into).transpose())
                 .map_err(|error| ApiError::from_invalid(format!("wake: {error}")))?,
         },
     };
