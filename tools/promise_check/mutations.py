@@ -93,6 +93,38 @@ def execute_refused_command(history: History) -> None:
     find_event(history, "refusal")["status"] = 422
 
 
+def execute_refused_flood_command(history: History) -> None:
+    event = find_event(history, "saturation", has_fault=False)
+    unknown_count = event["counts"]["source"].get("unknown", 0)
+    event["changes"][0] += (unknown_count + 1) * event["sources_per_command"]
+
+
+def lose_flood_transfer(history: History) -> None:
+    find_event(history, "saturation")["changes"][2] -= 1
+
+
+def miss_acknowledged_flood_command(history: History) -> None:
+    observations = find_event(history, "saturation", has_fault=False)["observations"]
+    next(item for item in observations if "change" in item)["acknowledged_count"] += 10**9
+
+
+def refuse_bystander(history: History) -> None:
+    find_event(history, "saturation", has_fault=False)["observations"][0]["status"] = 429
+
+
+def stop_ticks_in_flood(history: History) -> None:
+    for item in find_event(history, "saturation", has_fault=False)["observations"]:
+        item["tick"] = 1
+
+
+def prolong_overload(history: History) -> None:
+    find_event(history, "saturation", has_fault=False)["recovery_s"] = 60
+
+
+def reorder_batch(history: History) -> None:
+    max((event["keys"] for event in history.select_events("batch")), key=len).reverse()
+
+
 def execute_evicted_key(history: History) -> None:
     find_event(history, "probe", name="evicted key")["status"] = 200
 
@@ -264,6 +296,10 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "retry_results": [change_retry_result],
     "key_reuse": [accept_reused_key],
     "admission": [execute_refused_command],
+    "overload_effects": [execute_refused_flood_command, lose_flood_transfer],
+    "overload_reads": [miss_acknowledged_flood_command],
+    "overload_isolation": [refuse_bystander, stop_ticks_in_flood, prolong_overload],
+    "batch_order": [reorder_batch],
     "idle_accounts": [lose_idle_state],
     "linearizable_reads": [return_stale_read],
     "feed": [rewrite_feed],

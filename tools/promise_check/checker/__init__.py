@@ -4,10 +4,11 @@ from ..history import History
 from .accounts import TradeChecker, check_identities
 from .archive import ARCHIVE_CHECK_NAMES, check_archive
 from .carries import CarryChecker
-from .commands import collect_commands, normalize_refusals, order_commands
+from .commands import check_batches, collect_commands, normalize_refusals, order_commands
 from .cuts import check_audits, check_conservation, check_links
 from .reads import RegionTimeline
 from .report import Report
+from .saturation import SATURATION_CHECK_NAMES, check_saturations
 from .topology import check_topology
 
 CHECK_NAMES = (
@@ -17,6 +18,7 @@ CHECK_NAMES = (
     *("linearizable_reads", "feed", "change_stream", "status_codes", "liveness"),
     *("account_creation", "unique_accounts", "trade_outcomes", "trade_atomicity"),
     *("backup_contents", "closed_borders", "inheritance", "admission", "idle_accounts"),
+    "batch_order",
 )
 PROBE_STATUSES = {
     "public path": 200,
@@ -36,8 +38,8 @@ def list_check_names(history: History) -> tuple[str, ...]:
     setups, names = history.select_events("setup"), list(CHECK_NAMES)
     if any(setup.get("has_archive") for setup in setups):
         names += ARCHIVE_CHECK_NAMES
-    if any(setup.get("has_wake_rates") for setup in setups):
-        names.append("wake_rates")
+    if any(setup.get("has_format_4") for setup in setups):
+        names += ("wake_rates", *SATURATION_CHECK_NAMES)
     return tuple(names)
 
 
@@ -48,6 +50,7 @@ def check_history(history: History, checks_conservation: bool = True) -> Report:
     check_liveness(history, report)
     check_probes(history, report)
     check_refusals(history, report)
+    check_saturations(history, report)
     check_audits(history, report)
     for event in history.select_events("idle_account"):
         report.check_condition("idle_accounts", event["actual"] == event["expected"], event)
@@ -60,6 +63,7 @@ def check_history(history: History, checks_conservation: bool = True) -> Report:
             timeline = RegionTimeline(region, commands, setup, report)
             timeline.check_reads(history)
             timeline.check_changes(history)
+        check_batches(history, commands_by_key, report)
         carry_checker = CarryChecker(setup, report)
         carry_checker.check_accounts(history, all_commands)
         check_links(history, setup["quantity"], carry_checker.parcels, report)

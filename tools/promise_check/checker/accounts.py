@@ -64,7 +64,10 @@ class TradeChecker:
         self._initial_balances: Counter[str] = Counter()
         self._holdings: defaultdict[str, Holdings] = defaultdict(Holdings)
         self._credits: defaultdict[str, list[Credit]] = defaultdict(list)
-        self._closed_accounts = {close["account"] for _, close in self._operations["close_account"]}
+        # The time at which each closure was acknowledged.
+        self._closed_accounts = {
+            close["account"]: command.end for command, close in self._operations["close_account"]
+        }
         self._apply_operations()
 
     def _apply_operations(self) -> None:
@@ -78,6 +81,8 @@ class TradeChecker:
             # An account closes only while it is empty, so the transfer must have returned.
             if transfer["to_account"] in self._closed_accounts:
                 self._report.statistics["returned transfers"] += 1
+                is_late = self._closed_accounts[transfer["to_account"]] < command.start
+                self._report.statistics["returned transfers that followed the closure"] += is_late
                 continue
             sender, receiver = transfer["account"], transfer["to_account"]
             amount = self._move_assets(sender, receiver, transfer["amounts"], transfer["entries"])

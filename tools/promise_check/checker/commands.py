@@ -128,3 +128,11 @@ def order_commands(
         is_valid = count == 1 or (count == 0 and command.result is None)
         report.check_condition("exactly_once", is_valid, count, "feed entries for", command)
     return ordered_commands
+
+
+def check_batches(history: History, commands: dict[str, Command], report: Report) -> None:
+    """Checks that the new commands which a batch has answered are in the feed in its order."""
+    for event in history.select_events("batch"):
+        for earlier, later in pairwise(commands[key] for key in event["keys"]):
+            is_ordered = earlier.sequence < later.sequence
+            report.check_condition("batch_order", is_ordered, later, "overtook", earlier)

@@ -138,7 +138,7 @@ class TradingClient(AccountClient):
             actions = (self._send_transfer, self._race_offer, self._race_closing)
             try:
                 for index in range(STEP_COUNT):
-                    self._rng.choices(actions, weights=(2, 5, 1))[0](seller, buyer, index)
+                    self._rng.choices(actions, weights=(2, 5, 2))[0](seller, buyer, index)
                     self._look_up_account("buyer_lookup", buyer)
             finally:
                 done_event.set()
@@ -162,16 +162,26 @@ class TradingClient(AccountClient):
         self._send_assets(seller, buyer, index, type="transfer", amounts=amounts, entries=entries)
 
     def _race_closing(self, seller: str, _buyer: str, index: int) -> None:
-        """Closes an empty account while a transfer is on its way to it."""
+        """Closes an empty account while a transfer or an offer is on its way, or just before."""
         account, region = self._workload.allocate_account(), self._choose_region()
         put = {"type": "put", "account": account, "key": "name", "value": ""}
         self._session.execute_command(region, [put], is_modeled=False)
         self._regions[account] = region
         self._workload.trading_accounts.append(account)
-        run_concurrently(
-            partial(self._send_transfer, seller, account, index),
-            partial(self._execute_later, 0.05, {"type": "close_account", "account": account}),
-        )
+        # Only a region that an account has moved to is not asked to confirm the registry's entry.
+        self._carry_account(account, self._choose_region())
+        close = partial(self._execute_later, 0.05, {"type": "close_account", "account": account})
+        send = partial(self._send_transfer, seller, account, index)
+        if self._rng.random() < 0.3:
+            terms = {"offer": str(index), "give": {self._workload.gold: str(4**index)}, "take": {}}
+            send = partial(
+                self._send_assets, seller, account, index, type="offer", timeout_s=1, **terms
+            )
+        if self._rng.random() < 0.5:
+            run_concurrently(send, close)
+        else:
+            close()
+            send()
 
     def _race_offer(self, seller: str, buyer: str, index: int) -> None:
         """Makes an offer whose acceptances compete with its cancellation or its expiry."""

@@ -179,6 +179,30 @@ class PipeliningClient(ContendingClient):
         time.sleep(PIPELINE_INTERVAL_S)
 
 
+class BatchingClient(ContendingClient):
+    """Sends new commands together, of which some wait for a lookup in the registry."""
+
+    def run_step(self) -> None:
+        """Sends them as a batch, which is ordered, or on a stream, which is not."""
+        session, region = self._session, self._rng.choice(list(self._workload.neighbors))
+        commands = [self._generate_command(region) for _ in range(self._rng.randint(2, 30))]
+        if self._rng.random() < 0.5:
+            results = zip(commands, session.send_batch(commands), strict=True)
+            keys = [command["key"] for command, result in results if result.status in (200, 409)]
+            session.history.append_event("batch", keys=keys)
+        retry_request(lambda: select_retryable_response(session.send_stream(commands)))
+        time.sleep(PIPELINE_INTERVAL_S)
+
+    def _generate_command(self, region: int) -> JsonObject:
+        command, workload = {"region": region, "key": generate_key()}, self._workload
+        if self._rng.random() < 0.85:
+            return command | {"operations": [self._generate_operation(region)]}
+        # The account is in this region, in another one, in transit or absent.
+        accounts = [workload.allocate_account(), *workload.trading_accounts[-10:]]
+        operation = {"type": "require_account", "account": self._rng.choice(accounts)}
+        return command | {"operations": [operation], "is_modeled": False}
+
+
 def select_retryable_response(responses: list[Response]) -> Response:
     """Returns one of `responses`, which is retryable if any is."""
     return max(responses, key=lambda response: response.status in RETRYABLE_STATUSES)

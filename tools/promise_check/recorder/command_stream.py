@@ -20,10 +20,14 @@ class StreamEncoding(NamedTuple):
     path: str = "/v1/commands/stream"
 
 
+def select_request_fields(command: JsonObject) -> JsonObject:
+    """Returns `command` without the fields that only the history has."""
+    return {name: command[name] for name in ("region", "key", "operations")}
+
+
 def encode_json_command(command: JsonObject) -> bytes:
-    """Returns the line of `command`, without the fields that only the history has."""
-    fields = {name: command[name] for name in ("region", "key", "operations")}
-    return json.dumps(fields).encode() + b"\n"
+    """Returns the line of `command`."""
+    return json.dumps(select_request_fields(command)).encode() + b"\n"
 
 
 def read_json_reply(reader: io.BufferedIOBase) -> JsonObject | None:

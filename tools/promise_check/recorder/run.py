@@ -11,7 +11,14 @@ from pathlib import Path
 from ..history import JsonObject
 from .accounts import CreatingClient, TradingClient
 from .archive import Archivers
-from .clients import CarryingClient, ContendingClient, PipeliningClient, TouringClient, Workload
+from .clients import (
+    BatchingClient,
+    CarryingClient,
+    ContendingClient,
+    PipeliningClient,
+    TouringClient,
+    Workload,
+)
 from .faults import FaultInjector
 from .large_state import IdleAccounts
 from .local_cluster import LocalCluster
@@ -19,6 +26,7 @@ from .machines import MachineCluster
 from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
 from .overload import FloodingClient
 from .probes import send_probes
+from .saturation import record_saturations
 from .session import Session, retry_request, wait_until
 from .topology import TopologyClient
 
@@ -45,7 +53,8 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
     # An earlier release may have no archive, and another cluster may have its own.
     has_archive = cluster is not None and session.binary == options.binary
     names = workload.describe_names()
-    features = {"has_archive": has_archive, "has_wake_rates": session.has_format_4}
+    has_format_4 = session.has_format_4
+    features = {"has_archive": has_archive, "has_format_4": has_format_4}
     session.history.append_event("setup", seed=options.seed, **features, **names)
     if has_archive:
         archivers = Archivers(session, options.output_directory, random.Random(options.seed))
@@ -61,6 +70,8 @@ def record_run(session: Session, cluster: LocalCluster | None, options: RunOptio
         archivers.restore_cuts(has_correct_clocks=not isinstance(cluster, MachineCluster))
     else:
         record_load(session, cluster, options, workload)
+    if has_format_4:
+        record_saturations(session, workload, cluster)
     session.history.append_event("finished")
 
 
@@ -101,6 +112,7 @@ def record_load(
             wait_until(backup_taker.has_backup, "a backup of the earlier version")
             injector.upgrade_nodes(options.binary, options.upgrade_signal)
         start_clients(2, lambda rng: PipeliningClient(session, workload, rng).run_step)
+        start_clients(1, lambda rng: BatchingClient(session, workload, rng).run_step)
         start_clients(1, lambda rng: TouringClient(session, workload, rng).run_step)
         start_clients(1, lambda rng: CreatingClient(session, workload, rng).run_step)
         if session.has_trades:

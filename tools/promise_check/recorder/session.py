@@ -17,7 +17,14 @@ from urllib.parse import urlsplit
 
 from ..history import NO_RESPONSE, RETRYABLE_STATUSES, HistoryWriter, JsonObject
 from .binary_encoding import decode_value
-from .command_stream import BINARY, JSON_LINES, READS, StreamEncoding, exchange_messages
+from .command_stream import (
+    BINARY,
+    JSON_LINES,
+    READS,
+    StreamEncoding,
+    exchange_messages,
+    select_request_fields,
+)
 
 # Above the server's 5 s limit, so that a client also receives its 503 responses.
 REQUEST_TIMEOUT_S = 7.0
@@ -175,15 +182,18 @@ class Session:
 
         return retry_request(send_attempt)
 
-    def send_batch(self, commands: list[JsonObject]) -> None:
+    def send_batch(self, commands: list[JsonObject]) -> list[Response]:
         """Records one attempt of each of `commands`, sent in one request."""
-        start = time.monotonic()
-        response = self.send_request("/v1/commands", {"commands": commands}, timeout_s=1)
+        start, responses = time.monotonic(), []
+        request = {"commands": list(map(select_request_fields, commands))}
+        response = self.send_request("/v1/commands", request, timeout_s=1)
         for index, command in enumerate(commands):
             status, body = response
             if status == 200:
                 status, body = decode_batch_result(body["results"][index])
             self.history.append_event("command", start=start, **command, status=status, body=body)
+            responses.append(Response(status, body))
+        return responses
 
     def choose_encoding(self) -> StreamEncoding:
         """Returns a random one of the encodings that `binary` has."""
