@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from ..history import JsonObject
-from .clients import Workload
-from .session import Response, Session, retry_request, wait_until
+from .clients import Workload, select_retryable_response
+from .session import Response, Session, generate_key, retry_request, wait_until
 
 STEP_COUNT = 8
 # Step `index` moves 4**index units, so a balance shows how often each step took effect.
@@ -31,6 +31,13 @@ def run_concurrently(*functions: Callable[[], object]) -> None:
 def encode_item(seller: str, index: int) -> str:
     """Returns the Base64 value of the entry that `seller` sends in trade number `index`."""
     return base64.b64encode(f"{seller} {index}".encode()).decode()
+
+
+def build_sending(seller: str, to_account: str, index: int, fields: JsonObject) -> list[JsonObject]:
+    """Returns the operations that create entry number `index`, and then send what `fields` name."""
+    value = encode_item(seller, index)
+    put = {"type": "put", "account": seller, "key": f"item-{index}", "value": value}
+    return [put, {"account": seller, "to_account": to_account, **fields}]
 
 
 class AccountClient:
@@ -150,16 +157,15 @@ class TradingClient(AccountClient):
 
         run_concurrently(run_trades, partial(move_account, seller), partial(move_account, buyer))
 
+    def _build_transfer(self, index: int) -> JsonObject:
+        amounts, entries = {self._workload.gold: str(4**index)}, [{"key": f"item-{index}"}]
+        return {"type": "transfer", "amounts": amounts, "entries": entries}
+
     def _send_assets(self, seller: str, to_account: str, index: int, **fields: object) -> None:
-        value = encode_item(seller, index)
-        put = {"type": "put", "account": seller, "key": f"item-{index}", "value": value}
-        self._execute_on_account(
-            seller, put, {"account": seller, "to_account": to_account, **fields}
-        )
+        self._execute_on_account(seller, *build_sending(seller, to_account, index, fields))
 
     def _send_transfer(self, seller: str, buyer: str, index: int) -> None:
-        amounts, entries = {self._workload.gold: str(4**index)}, [{"key": f"item-{index}"}]
-        self._send_assets(seller, buyer, index, type="transfer", amounts=amounts, entries=entries)
+        self._send_assets(seller, buyer, index, **self._build_transfer(index))
 
     def _race_closing(self, seller: str, _buyer: str, index: int) -> None:
         """Closes an empty account while a transfer or an offer is on its way, or just before."""
@@ -170,18 +176,28 @@ class TradingClient(AccountClient):
         self._workload.trading_accounts.append(account)
         # Only a region that an account has moved to is not asked to confirm the registry's entry.
         self._carry_account(account, self._choose_region())
-        close = partial(self._execute_later, 0.05, {"type": "close_account", "account": account})
-        send = partial(self._send_transfer, seller, account, index)
+        self._execute_on_account(account)
+        fields = self._build_transfer(index)
         if self._rng.random() < 0.3:
-            terms = {"offer": str(index), "give": {self._workload.gold: str(4**index)}, "take": {}}
-            send = partial(
-                self._send_assets, seller, account, index, type="offer", timeout_s=1, **terms
-            )
-        if self._rng.random() < 0.5:
-            run_concurrently(send, close)
-        else:
-            close()
-            send()
+            terms = {"give": fields["amounts"], "take": {}, "timeout_s": 1}
+            fields = {"type": "offer", "offer": str(index), **terms}
+        close = {"type": "close_account", "account": account}
+        if self._rng.random() < 0.3:
+            self._execute_on_account(account, close)
+            self._send_assets(seller, account, index, **fields)
+            return
+        # On one stream, both reach their regions at nearly the same time.
+        sending = build_sending(seller, account, index, fields)
+        commands = [
+            {
+                "region": self._regions[owner],
+                "key": generate_key(),
+                "operations": [{"type": "require_account", "account": owner}, *operations],
+                "is_modeled": False,
+            }
+            for owner, operations in ((seller, sending), (account, [close]))
+        ]
+        retry_request(lambda: select_retryable_response(self._session.send_stream(commands)))
 
     def _race_offer(self, seller: str, buyer: str, index: int) -> None:
         """Makes an offer whose acceptances compete with its cancellation or its expiry."""
@@ -204,10 +220,10 @@ class TradingClient(AccountClient):
         if timeout_s == 1:
             time.sleep(self._rng.uniform(0.8, 1.1))
         operations = [accept, accept, other_terms, *([] if timeout_s == 1 else [cancel])]
-        run_concurrently(*(partial(self._execute_later, 0.15, item) for item in operations))
+        run_concurrently(*(partial(self._execute_later, item) for item in operations))
 
-    def _execute_later(self, max_delay_s: float, operation: JsonObject) -> None:
-        time.sleep(self._rng.uniform(0, max_delay_s))
+    def _execute_later(self, operation: JsonObject) -> None:
+        time.sleep(self._rng.uniform(0, 0.15))
         self._execute_on_account(operation["account"], operation)
 
     def read_settled_accounts(self) -> None:

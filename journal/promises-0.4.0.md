@@ -1,0 +1,77 @@
+# The promises of 0.4.0, and what checks them
+
+A tester who wrote none of the product listed these from the brief and the manual. A name such as `feed` is a check of the
+[promise check](../docs/promise-check.md), which records clients of real processes under faults. "By hand" means a script against real
+processes that is not kept. The last column is what no such recording checks; the simulator or a test in the
+[test index](../docs/test-index.md) may cover it, but those share code and authors with the product.
+
+## The brief, and P1 to P13
+
+| Promise | Checked by | Not recorded |
+|---|---|---|
+| P1 At any cut, cells, accounts and escrow equal the initial total plus sources minus sinks | `conservation`, `audits`, `cut_contents` | |
+| P2 A transfer applies at most once, and exactly once when both ends are reachable | `link_prefixes`, `parcel_prefixes`, `carried_contents`, `liveness` | |
+| P3 No region applies a transfer that its sender could lose | `conservation`, `link_prefixes` | A kill loses no unsynced write, so a missing sync goes unnoticed. That needs power losses |
+| P4 A link applies in send order and drops nothing | `link_prefixes`, `parcel_prefixes`, `parcel_order` | |
+| P5 At the escrow bound, the sender throttles and discards nothing | `conservation`, with links at their bound | |
+| The same for 600 regions, 200 servers and 3 million transfers/s, and on 1,000 nodes | | The recorded world has 9 regions on 3 to 6 nodes. The benchmark has its own checker |
+| 60 Hz into 0.1 Hz exhausts no memory; an old checkpoint creates nothing; a healed partition duplicates nothing | The world has both rates; old disks; `--machines` | Memory. Partitions last up to 14 s, not 30 s |
+| P6 An acknowledged command takes effect once, and is never lost | `exactly_once`, `command_order`, `command_results`, `overload_effects` | |
+| P7 A fault costs time and never an answer; an old or empty disk catches up first | Every check | Slow, hung and full disks |
+| P8 An ID names one account; a lookup reflects every acknowledged command | `account_lookup`, `account_creation`, `unique_accounts` | More than one registry shard needs more nodes than a run has |
+| P9 A trade is whole; a transfer arrives or returns once | `trade_outcomes`, `trade_atomicity`, `overload_effects` | A return for an overflow or a key conflict; a held transfer; an ID that is created again while a transfer is under way |
+| P10 The loss of a zone loses no commit and needs no operator, also during moves | `--zones` | "While other machines are slow". A returning zone always has empty disks |
+| P11 Nothing discards a commit or starts a second history under one world ID | `--salvage`, which every check spans | A salvage that accepts a loss; an old world that runs behind a partition |
+| P12 A refused attempt is never executed | `admission`, `overload_effects` | |
+| P12 Overload refuses only its cause, stops no tick, and ends with the load | `overload_isolation`, for one flooded region | The bystander's latency is a statistic. A flood of many regions (N980), which the node-wide work limit is for |
+| P12 Overload causes no failover | A statistic | It is no check, because balancing also changes leaders, and a busy test machine causes failovers (K10) |
+| P13 The history has each change once and in order, and sums to the balances, also across a salvage | `archive_sums`, `archive_entries`, `archive_order` | A gap beyond the retention; S3, which `.ci/archive` runs; memos |
+
+## The rest of the manual
+
+| Page | Promise | Checked by | Not recorded |
+|---|---|---|---|
+| http-api | A command is atomic, and `expected_version` holds | `command_results` | |
+| | A retry on any node returns the first result; another body gets 422 | `retry_results`, `key_reuse` | The retention of keys, and its budget per node |
+| | 400, 401, 404 and 410 execute nothing, and are RFC 9457 problems | `status_codes` | 403, 408, 413 and the other limits |
+| | A region executes its commands of an HTTP batch in order. Streams and concurrent client calls have no order, not even per account | `batch_order`; `exactly_once` and `command_order` for streams | |
+| | Account, cell and state reads are linearizable, also on read streams and on a busy leader | `linearizable_reads`, `overload_reads` | Listings of accounts |
+| | Feeds and change streams have each command once and in order; a salvage lists the numbers that it skips | `feed`, `change_stream` | The feed of a removed region; notices |
+| | An administrative change with a key runs once | The topology client retries with its key | Tokens, rates and moves |
+| | Scopes; a revocation within 1 s; mutual TLS; certificate renewal | Only missing and invalid tokens | All else |
+| command-stream | Each command gets one result; both encodings share keys | A second result fails the run; `retry_results` | Malformed messages; the limits |
+| accounts | A carried account is in one region or in transit, and `to_region` names it | `carried_location`, `carried_contents` | Groups of accounts in one command; full regions |
+| | Closing frees the ID. A later transfer or offer is refused, or returns whole | `account_creation`, `trade_outcomes` | A closure inside a tick |
+| | The state of idle accounts is on disk, and survives faults | `idle_accounts` | The repair and the salvage of a blob that no node has intact |
+| trades | One of acceptance, cancellation and expiry wins; other terms are refused | `trade_outcomes` | The time of an expiry |
+| topology | A change conserves every unit, completes after crashes, and keeps backups valid | `conservation`, `liveness`, `backup_contents` | |
+| | A closed border refuses carries | `closed_borders` | |
+| | An heir gets the accounts, and the cells at their destination; without one, the removal is refused | `inheritance`. By hand: `--modulo`, empty cells, overflows, invalid maps | Application state with equal keys |
+| waking | An occupied region has its occupied rate | `wake_rates`. By hand: neighbors, falls, the idle timeout, restores and salvages | The delay of the first tick, which `tools/wake_latency.py` measures |
+| fields | A failover rewinds at most one interval of interior flow, and keeps every total | `conservation`, in both modes | Which cells it rewinds |
+| subscriptions | Values follow a committed tick, and ticks never decrease | | All of it |
+| runbook, archive | A backup or an archived cut restores to one instant of the world, also if regions move meanwhile | `backup_contents` | Restored tokens and keys; the import of an export |
+| replication, placement | Replicas are replaced, and groups heal without an operator | `liveness`; the count of operator recoveries | Every time limit below 60 s, such as that of a failover; balancing, packing and slow machines |
+| remote-hosts | The promises hold with remote hosts; every region gets a host again | `--hosts` | The rejection of a corrupt record |
+| upgrades | Data and backups of each release open whole; a retry across the upgrade applies once | `--upgrade-from`, `tools.previous_data` | `--rolling-upgrade` needs a next release, which `.ci/upgrade` builds |
+| | Programs of the earlier manual run, or the changelog has their step | `.ci/previous-manual` | |
+| host-integration, c-api, csharp | The host API's promises | Only the built-in planet uses it | Commands inside ticks, events, C and C# |
+| clients, typescript | Clients retry with one key, and report unknown outcomes | | The recorder has its own client |
+| cli, monitoring, deployment | Exit codes, `status`, probes, alerts and installation | `audits`; healing waits for `status` and `/readyz` | All else |
+
+## Review of the checker
+
+| Finding | Change |
+|---|---|
+| P12 had one check: that up to 8 refused keys per flood stay unused. Nothing had a second token or counted ticks, and the recorded commands were too few to make a leader use commit jobs | Two floods of distinct commands end each run. Their counts must explain the balances, and a bystander reads meanwhile |
+| Nothing checked the order of a batch. Every batch had one new command, and no large stream batch had a command that needs a lookup, which is now submitted twice | The batching client, and `batch_order` |
+| The addressee of the race with a closure had never moved, so its region was always asked. The path that trusts the registry's entry was not reached, and no offer raced a closure | It now moves first. Half of the transfers and offers follow the acknowledged closure |
+| The changes of this release to the checker are stricter: cells of an heir are compared one by one, and a salvage may leave no gap in the history | None |
+| The checker derives a trade's outcome from acknowledged commands, so it would accept a transfer that is refused without a reason | None. No unit is lost that way |
+
+## Findings in the product
+
+| Finding | Change |
+|---|---|
+| `region set-rate` without `--occupied` removed a region's wake rates for good, although the runbook and an alert advise that command | It keeps them, as a tick's `set_tick_rate` does. `--no-wake` removes them |
+| The changelog said that a transfer no longer waits for its recipient's region, but not that 200 no longer proves an existing, reachable recipient | An upgrade step |
