@@ -298,6 +298,11 @@ impl LinkExchange {
             .uncommitted_ticks
             .pop_front_if(|output| output.tick <= last_tick)
         {
+            debug_assert_eq!(
+                output.link_version, self.link_version,
+                "tick {} of region {} is released with the links of another link_version",
+                output.tick, self.region
+            );
             (self.committed_tick, self.idle_until) = (output.tick, None);
             for (session, link_output) in self.inbox.links.iter_mut().zip(output.iter_links()) {
                 session.follow_committed_tick(&link_output);

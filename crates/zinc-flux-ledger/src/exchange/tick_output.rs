@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::{read_section, write_section};
 use super::input::read_totals;
 use super::session::LinkConditions;
+use crate::RegionState;
 use crate::codec::{DecodeError, Reader, write_integer};
 
 /// The state of one border at the end of a tick, and what the tick sent over it.
@@ -46,7 +47,8 @@ pub(crate) type LimitedLinks = Vec<(usize, LinkConditions)>;
 #[derive(Clone, Debug, Eq)]
 pub struct TickOutput {
     pub(crate) tick: u64,
-    /// One [`LinkOutput`] per link.
+    pub(super) link_version: u64,
+    /// One [`LinkOutput`] per link of `link_version`.
     pub(super) bytes: Vec<u8>,
     pub(crate) conditions: LimitedLinks,
 }
@@ -83,13 +85,15 @@ pub struct TickReport {
 }
 
 impl TickOutput {
-    /// Reuses the memory of `buffer`, unless that is far larger than `capacity_bytes`.
-    pub(crate) fn new(tick: u64, mut buffer: Vec<u8>, capacity_bytes: usize) -> Self {
+    /// Starts the output of the latest tick of `state`. Reuses the memory of `buffer`, unless that is
+    /// far larger than `capacity_bytes`.
+    pub(crate) fn new(state: &RegionState, mut buffer: Vec<u8>, capacity_bytes: usize) -> Self {
         buffer.clear();
         buffer.shrink_to(4 * capacity_bytes);
         buffer.reserve(capacity_bytes);
         Self {
-            tick,
+            tick: state.tick,
+            link_version: state.topology.link_version,
             bytes: buffer,
             conditions: Vec::new(),
         }

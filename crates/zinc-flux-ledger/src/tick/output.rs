@@ -63,7 +63,7 @@ impl OpenTick {
         );
         sends.sort_by_key(|send| send.link);
         let capacity_bytes = LoggedSend::estimate_output(sends, leader.links.len());
-        let mut output = TickOutput::new(leader.logged.tick, spare_output, capacity_bytes);
+        let mut output = TickOutput::new(&leader.logged, spare_output, capacity_bytes);
         let mut sends = &sends[..];
         for (index, link) in (0..).zip(&leader.logged.links) {
             let lane_checksum = LoggedSend::take_lanes(&mut sends, index, &leader.record, buffer);

@@ -184,7 +184,7 @@ impl RecordCheck<'_> {
         }
         let links = &self.state.links;
         let capacity_bytes = LoggedSend::estimate_output(sends, links.len()) + report.halos.len();
-        let mut output = TickOutput::new(self.state.tick, Vec::new(), capacity_bytes);
+        let mut output = TickOutput::new(self.state, Vec::new(), capacity_bytes);
         sends.sort_by_key(|send| send.link);
         let (mut sends, mut halos) = (&sends[..], Reader::new(&report.halos));
         for (index, link) in links.iter().enumerate() {
