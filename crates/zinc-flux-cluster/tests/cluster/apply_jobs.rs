@@ -10,7 +10,7 @@ use zinc_flux_cluster::{
 use zinc_flux_ledger::{AccountLookup, Direction, LinkId, Operation, RegionId};
 
 use crate::harness::{ORE, TestCluster};
-use crate::operator::{build_plan, build_snapshots};
+use crate::operator::{build_plan, build_snapshots, start_configured_world};
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
 use crate::topology::build_removal;
 
@@ -240,4 +240,34 @@ fn ticks_that_wait_for_a_commit_job_keep_their_links_when_one_is_removed() {
     );
     cluster.commit_times.remove(&REGION_0);
     cluster.assert_balanced(0);
+}
+
+/// Some reads find postponed commits, of which the last goes to a commit job. One node has no other copy.
+#[test]
+fn cut_snapshot_is_served_while_commits_are_postponed() {
+    let mut cluster = start_configured_world(1, 1, |config| {
+        config.admission.slice_cost = 4 << 10;
+        config.min_commit_job_cost = 16 << 10;
+    });
+    set_runs_jobs(&mut cluster, true);
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let (mut random, mut read_ids) = (fastrand::Rng::with_seed(1), Vec::new());
+    for step in 0..1000 {
+        cluster.nodes[0].is_disk_stalled = step % 20 < 12;
+        if random.u8(..3) == 0 {
+            let commands = (0..1 << random.u32(..8))
+                .map(|key_bits| cluster.build_command(key_bits, mine_ore(1)));
+            let request = RegionRequest::ExecuteCommands(commands.collect());
+            cluster.submit_request(0, Request::Region(REGION_0, request));
+        }
+        if random.bool() {
+            let request = RegionRequest::ReadCutSnapshot { epoch };
+            read_ids.push(cluster.submit_request(0, Request::Region(REGION_0, request)));
+        }
+        cluster.run_step();
+    }
+    for id in read_ids {
+        cluster.wait_for_response(id).unwrap();
+    }
 }

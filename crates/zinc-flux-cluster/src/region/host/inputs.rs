@@ -234,7 +234,9 @@ impl RegionHost {
                 }
             }
             _ => {
-                let awaits_commit_job = self.prepare_read(context, region)?;
+                // Postponed commits may go to a job only now. A waiting read would miss `start_cut_read`.
+                let awaits_commit_job =
+                    self.prepare_read(context, region)? && request.get_snapshot_range().is_none();
                 if let Some(replica) = self.replicas.mark_dirty(region)
                     && (awaits_commit_job || replica.is_blocked)
                 {
