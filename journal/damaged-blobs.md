@@ -31,7 +31,7 @@ A repair ends when a checkpoint of the replica's own state names no damaged blob
 only one for history segments. It also ends that download early, which for a large region would fetch every blob that the replicas do not share.
 
 A salvage first reads as before, and takes an intact replica if that has every commit. Otherwise the node encodes the longest log without the
-unreadable entries, and the report names each such account. A damaged history segment drops that region's unarchived history, which the archive lists as a gap.
+unreadable entries, and the report names each such account. A damaged history segment drops that region's unarchived history, which the report names and the archive lists as a gap.
 
 ## Wrong guesses
 

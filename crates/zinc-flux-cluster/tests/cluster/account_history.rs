@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::control::salvage::SalvageError;
 use zinc_flux_cluster::control::{ArchiveRecord, ControlRequest};
 use zinc_flux_cluster::{CoreConfig, HistoryScan, RegionRequest, Request};
+use zinc_flux_ledger::salvage::AdjustmentCause;
 use zinc_flux_ledger::{
     HistoryBatch, HistoryRequest, HistoryVerifier, HistoryViolation, Location, Operation, RegionId,
 };
 
+use crate::damaged_blobs::damage_packs;
 use crate::harness::{ORE, TestCluster};
 use crate::operator::start_configured_world;
 use crate::player::{PLAYER, REGION_0, REGION_1, mine_ore};
@@ -201,4 +204,50 @@ fn added_region_records_from_its_start_and_is_removed_only_with_its_history() {
     let mut acknowledged = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.acknowledged));
     acknowledged.sort_unstable();
     assert_eq!(acknowledged, verifier.list_cursors());
+}
+
+#[test]
+fn salvage_names_a_damaged_history_segment_and_needs_the_consent_to_lose_it() {
+    let (mut cluster, _) = start_archived_world(1, use_small_segments);
+    let text = "the memo of a damaged segment";
+    let memo = Operation::Memo(text.into());
+    cluster.execute_batches(REGION_0, 20, &[mine_ore(1), memo]);
+    cluster.run_for(Duration::from_secs(7));
+    damage_packs(&cluster, 0, text);
+    let result = cluster.salvage_world(false);
+    assert!(matches!(result, Err(SalvageError::DataLoss(_))));
+
+    let world = cluster.salvage_world(true).unwrap();
+    let adjustments = world.report.adjustments.iter();
+    assert_eq!(
+        Vec::from_iter(adjustments.map(|adjustment| (adjustment.region, adjustment.cause))),
+        [(REGION_0, AdjustmentCause::LostHistory)]
+    );
+    let mut successor = TestCluster::restore_salvage(&world);
+    assert_eq!(successor.read_player_balance(REGION_0), 2000);
+}
+
+#[test]
+fn salvage_keeps_the_history_if_only_a_feed_segment_is_damaged() {
+    let (mut cluster, _) = start_archived_world(1, use_small_segments);
+    cluster.execute_batches(REGION_0, 20, &[mine_ore(1)]);
+    let request = RegionRequest::ReadFeed {
+        after_sequence: 0,
+        max_count: 1,
+    };
+    cluster.execute_region_request(REGION_0, request).unwrap();
+    let text = "the value of a put, which has no history entry";
+    let put = Operation::Put {
+        account: None,
+        key: "save".to_owned(),
+        value: text.repeat(200).into(),
+        expected_version: None,
+    };
+    cluster.execute_batches(REGION_0, 5, &[put]);
+    cluster.run_for(Duration::from_secs(7));
+    damage_packs(&cluster, 0, text);
+
+    let world = cluster.salvage_world(false).unwrap();
+    let state = &world.states[&REGION_0];
+    assert!(state.select_history(REGION_0, 0, usize::MAX).is_some());
 }

@@ -80,7 +80,12 @@ fn start_cluster(node_count: u32) -> TestCluster {
 
 /// Flips a bit in each copy of the state of `account` in the pack files of `node`.
 fn damage_account(cluster: &TestCluster, node: u32, account: u64) {
-    let (disk, marker) = (&cluster.nodes[node as usize].disk, build_marker(account));
+    damage_packs(cluster, node, &build_marker(account));
+}
+
+/// Flips a bit in the first occurrence of `marker` in each pack file of `node`.
+pub fn damage_packs(cluster: &TestCluster, node: u32, marker: &str) {
+    let disk = &cluster.nodes[node as usize].disk;
     let mut copy_count = 0;
     for name in disk.list_files().unwrap() {
         let file = disk.open_reader(&name).unwrap();
@@ -92,10 +97,7 @@ fn damage_account(cluster: &TestCluster, node: u32, account: u64) {
             copy_count += 1;
         }
     }
-    assert!(
-        copy_count > 0,
-        "node {node} has no copy of account {account}"
-    );
+    assert!(copy_count > 0, "no pack of node {node} contains {marker:?}");
 }
 
 fn read_account(cluster: &mut TestCluster, account: u64) -> Result<Account, String> {

@@ -149,6 +149,10 @@ pub enum AdjustmentCause {
     )]
     LostAccountState { account: AccountId },
     #[error(
+        "a segment of its account history is unreadable, so its unarchived entries were deleted"
+    )]
+    LostHistory,
+    #[error(
         "account {account}, which the registry says it {}, exists nowhere",
         if *is_grant { "may have created" } else { "had received" }
     )]

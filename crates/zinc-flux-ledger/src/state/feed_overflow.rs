@@ -116,7 +116,8 @@ impl RegionState {
         (self.feed.overflow.as_ref()).is_some_and(|overflow| !overflow.log.is_empty())
     }
 
-    pub(crate) fn drop_feed_overflow(&mut self) {
+    /// Drops the commands that the feed retains on disk.
+    pub fn drop_feed_overflow(&mut self) {
         self.feed.overflow = None;
     }
 

@@ -86,6 +86,7 @@ impl AdjustmentEntry {
             LostAccount { account, receiver } => ("lost_account", Some(receiver), Some(account)),
             LostAccountState { account } => ("lost_account_state", None, Some(account)),
             LostRegisteredAccount { account, .. } => ("lost_account", None, Some(account)),
+            LostHistory => ("lost_history", None, None),
             LostOffer { account, .. } => ("lost_offer", None, Some(account)),
             EmptyRegion => ("empty_region", None, None),
             MissingRegion => ("missing_region", None, None),

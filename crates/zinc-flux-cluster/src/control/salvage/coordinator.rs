@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use zinc_flux_blob::{Blob, BlobReference};
 use zinc_flux_ledger::salvage::{Adjustment, AdjustmentCause, ReconcileLogsError, RegionLog};
-use zinc_flux_ledger::{AccountId, RegionId, WorldId};
+use zinc_flux_ledger::{RegionId, WorldId};
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::message::{NodeSurvey, RequestKind, ResponseKind};
+use super::message::{NodeSurvey, OmittedData, RequestKind, ResponseKind};
 use super::plan::{ChosenLogs, ReplicaDamage, RiskCause, choose_logs, list_risks};
 use super::world::build_world;
 use super::{
@@ -159,7 +159,7 @@ impl<N: SalvageNetwork> Salvage<N> {
                     is_damaged(peer) || is_damaged(adjustment.region)
                 }
                 AdjustmentCause::OutdatedAccount { .. } => is_damaged(adjustment.region),
-                AdjustmentCause::LostAccountState { .. } => true,
+                AdjustmentCause::LostAccountState { .. } | AdjustmentCause::LostHistory => true,
                 _ => has_damaged_region,
             });
         Ok(world)
@@ -579,7 +579,7 @@ impl<N: SalvageNetwork> Salvage<N> {
     }
 
     async fn read_world(&mut self, accepts_data_loss: bool) -> Result<SalvagedWorld, SalvageError> {
-        let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog, Vec<AccountId>)>::new();
+        let mut logs = BTreeMap::<RegionId, (NodeId, RegionLog, OmittedData)>::new();
         // Each repetition follows the loss of a node or the deletion of a replica.
         loop {
             let (chosen_logs, directory) = self.check_risks(accepts_data_loss).await?;
@@ -596,8 +596,8 @@ impl<N: SalvageNetwork> Salvage<N> {
                 }
             });
             let convert = |response| match response {
-                ResponseKind::Region(log, references, accounts) => {
-                    Some(Some((log, references, accounts)))
+                ResponseKind::Region(log, references, omitted_data) => {
+                    Some(Some((log, references, omitted_data)))
                 }
                 ResponseKind::DamagedRegion => Some(None),
                 _ => None,
@@ -608,15 +608,12 @@ impl<N: SalvageNetwork> Salvage<N> {
                 if let Some(None) = response {
                     self.record_damage(chosen_log.node, group);
                 }
-                if let Some(Some((log, references, unreadable_accounts))) = response
+                if let Some(Some((log, references, omitted_data))) = response
                     && let Some(blobs) =
                         self.read_blobs(chosen_log.node, group, &references).await?
                 {
                     let log = RegionLog { blobs, ..log };
-                    logs.insert(
-                        RegionId(group.0),
-                        (chosen_log.node, log, unreadable_accounts),
-                    );
+                    logs.insert(RegionId(group.0), (chosen_log.node, log, omitted_data));
                 } else {
                     is_complete = false;
                 }
@@ -627,14 +624,15 @@ impl<N: SalvageNetwork> Salvage<N> {
             }
             // The search for a blob or an account may have lost a node, which changes the risks.
             if is_complete && self.surveys.len() == node_count {
-                let losses = Vec::from_iter(logs.iter().flat_map(|(&region, (_, _, accounts))| {
-                    accounts.iter().map(move |&account| Adjustment {
-                        region,
-                        cause: AdjustmentCause::LostAccountState { account },
-                        sources: BTreeMap::new(),
-                        sinks: BTreeMap::new(),
-                    })
-                }));
+                let losses =
+                    Vec::from_iter(logs.iter().flat_map(|(&region, (_, _, omitted_data))| {
+                        omitted_data.list_causes().map(move |cause| Adjustment {
+                            region,
+                            cause,
+                            sources: BTreeMap::new(),
+                            sinks: BTreeMap::new(),
+                        })
+                    }));
                 let logs = logs
                     .into_iter()
                     .map(|(id, (_, log, _))| (id, log))

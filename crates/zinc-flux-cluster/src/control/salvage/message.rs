@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_blob::BlobReference;
-use zinc_flux_ledger::salvage::{PendingAddition, RegionLog, RegisteredAccount, SalvageRecord};
+use zinc_flux_ledger::salvage::{
+    AdjustmentCause, PendingAddition, RegionLog, RegisteredAccount, SalvageRecord,
+};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{AccountId, RegionId, WorldId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, encode_value};
@@ -38,6 +40,23 @@ pub(super) enum RequestKind {
     ReadRegistry(GroupId, AccountId),
 }
 
+/// What `ReadDamagedLog` has left out of a region.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct OmittedData {
+    /// The accounts whose stored entries are unreadable.
+    pub accounts: Vec<AccountId>,
+    /// Whether that includes the history which the archive has not acknowledged.
+    pub includes_history: bool,
+}
+
+impl OmittedData {
+    pub fn list_causes(&self) -> impl Iterator<Item = AdjustmentCause> {
+        (self.accounts.iter())
+            .map(|&account| AdjustmentCause::LostAccountState { account })
+            .chain((self.includes_history).then_some(AdjustmentCause::LostHistory))
+    }
+}
+
 /// The answer to a [`SalvageRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SalvageResponse(pub(super) ResponseKind);
@@ -46,8 +65,7 @@ pub struct SalvageResponse(pub(super) ResponseKind);
 pub(super) enum ResponseKind {
     Survey(Box<NodeSurvey>),
     Directory(Box<DirectorySummary>),
-    /// With the accounts whose entries `ReadDamagedLog` has left out.
-    Region(RegionLog, Vec<BlobReference>, Vec<AccountId>),
+    Region(RegionLog, Vec<BlobReference>, OmittedData),
     Refusal(String),
     /// `None` stands for one that is damaged or absent.
     Blobs(Vec<Option<Bytes>>),

@@ -5,31 +5,41 @@
 use rustc_hash::FxHashMap;
 use zinc_flux_blob::{Blob, BlobError, Snapshot};
 use zinc_flux_ledger::salvage::RegionLog;
-use zinc_flux_ledger::{AccountId, RegionId, RegionPhase, RegionState};
+use zinc_flux_ledger::{RegionId, RegionPhase, RegionState};
 use zinc_flux_replication::{GroupId, RejoinStatus};
 use zinc_flux_storage::BlobStore;
 
 use super::blobs::BlobTable;
-use super::message::{NodeSurvey, REGISTRY_PAGE_LENGTH, ReplicaSurvey, RequestKind, ResponseKind};
+use super::message::{
+    NodeSurvey, OmittedData, REGISTRY_PAGE_LENGTH, ReplicaSurvey, RequestKind, ResponseKind,
+};
 use super::{DirectorySummary, Freeze, SalvageRequest, SalvageResponse};
 use crate::legacy::has_unfinished_recovery;
 use crate::message::{NodeDescriptor, ShardId};
 use crate::registry::ShardLog;
 use crate::{NodeCore, Now};
 
-/// Encodes `state` without its unreadable blobs, and returns the accounts that have lost entries. It reads every blob.
-fn encode_damaged_state(mut state: RegionState) -> Result<(Snapshot, Vec<AccountId>), BlobError> {
+/// Encodes `state` without its unreadable blobs, and returns what that omits. It reads every blob.
+fn encode_damaged_state(mut state: RegionState) -> Result<(Snapshot, OmittedData), BlobError> {
     let mut results = FxHashMap::default();
     let mut is_damaged =
         |blob: &Blob| *(results.entry(blob.get_id())).or_insert_with(|| blob.read().is_err());
     let accounts = state.discard_unreadable_states(&mut is_damaged);
-    let snapshot = state.encode_with_blobs()?;
-    if !snapshot.blobs.iter().any(is_damaged) {
-        return Ok((snapshot, accounts));
+    // No salvage keeps the feed's segments, so any remaining damage is in those of the history.
+    state.drop_feed_overflow();
+    let mut snapshot = state.encode_with_blobs()?;
+    let includes_history = snapshot.blobs.iter().any(is_damaged);
+    if includes_history {
+        state.discard_segments();
+        snapshot = state.encode_with_blobs()?;
     }
-    // Only the segments of the history and of the feed remain.
-    state.discard_segments();
-    Ok((state.encode_with_blobs()?, accounts))
+    Ok((
+        snapshot,
+        OmittedData {
+            accounts,
+            includes_history,
+        },
+    ))
 }
 
 /// Completes the `response` to `request` with what takes time to encode or to read.
@@ -48,15 +58,15 @@ fn complete_response(
         ) => {
             let result = match request {
                 RequestKind::ReadDamagedLog(_) => encode_damaged_state(state),
-                _ => (state.encode_with_blobs()).map(|snapshot| (snapshot, Vec::new())),
+                _ => (state.encode_with_blobs()).map(|snapshot| (snapshot, OmittedData::default())),
             };
-            let Ok((snapshot, unreadable_accounts)) = result else {
+            let Ok((snapshot, omitted_data)) = result else {
                 return ResponseKind::DamagedRegion;
             };
             table.lock_table().insert(group, snapshot.blobs.clone());
             let manifest = snapshot.to_manifest();
             log.snapshot = manifest.data;
-            ResponseKind::Region(log, manifest.references, unreadable_accounts)
+            ResponseKind::Region(log, manifest.references, omitted_data)
         }
         (RequestKind::ReadBlobs(group, start, end), refusal, _) => {
             let blobs = (table.lock_table().get(&group))
@@ -161,7 +171,7 @@ impl NodeCore {
                 records: entries.map(|(index, data)| (index, data.clone())).collect(),
             },
             Vec::new(),
-            Vec::new(),
+            OmittedData::default(),
         ))
     }
 
