@@ -14,6 +14,8 @@ use super::stream::MessageStream;
 
 /// Shorter than TCP's first SYN retransmission, so that a heal is noticed within a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// The timeout of a peer's one extended attempt, which connects over a round trip above `CONNECT_TIMEOUT`.
+pub(super) const EXTENDED_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a process has to answer a ping before another with its node ID replaces it.
 const IDENTITY_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -53,6 +55,7 @@ pub(super) struct Connection {
     pub is_polled: bool,
     pub traffic: TrafficSample,
     pub phase_start_time: Duration,
+    pub connect_timeout: Duration,
     pub retirement_timeout: Duration,
     pub last_read_time: Duration,
     last_write_time: Duration,
@@ -81,6 +84,7 @@ impl Connection {
             is_polled: false,
             traffic: TrafficSample::default(),
             phase_start_time: now,
+            connect_timeout: CONNECT_TIMEOUT,
             retirement_timeout: RETIREMENT_TIMEOUT,
             last_read_time: now,
             last_write_time: now,
@@ -109,7 +113,7 @@ impl Connection {
     /// Returns when the current phase times out.
     pub fn get_deadline(&self) -> Duration {
         match self.phase {
-            Phase::Connecting => self.phase_start_time + CONNECT_TIMEOUT,
+            Phase::Connecting => self.phase_start_time + self.connect_timeout,
             Phase::Handshaking => self.phase_start_time + HANDSHAKE_TIMEOUT,
             Phase::Contending => self.phase_start_time + IDENTITY_PROBE_TIMEOUT,
             Phase::Active => self.last_read_time + IDLE_TIMEOUT,

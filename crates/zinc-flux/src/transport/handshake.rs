@@ -179,6 +179,7 @@ impl Transport {
             self.get_connection(token).generation = self.hello.generation;
             self.send_control(token, &Control::Hello(self.hello.clone()));
         }
+        self.cancel_extended_dial(peer_id);
         let peer = self.peers.entry(peer_id).or_default();
         peer.dial_token.take_if(|dial_token| *dial_token == token);
         if std::mem::take(&mut peer.has_logged_failure) {

@@ -14,7 +14,7 @@ use rustls::{ClientConnection, ServerConnection};
 use zinc_flux_cluster::RateLimit;
 use zinc_flux_replication::NodeId;
 
-use super::connection::{Connection, Phase};
+use super::connection::{Connection, EXTENDED_CONNECT_TIMEOUT, Phase};
 use super::error::ConnectionError;
 use super::message::Control;
 use super::stream::{MessageStream, convert_would_block};
@@ -220,9 +220,40 @@ impl Transport {
                 self.send_control(token, &Control::Retire);
                 self.retire_connection(now, token);
             }
-            Phase::Connecting | Phase::Handshaking | Phase::Retired => {
+            Phase::Connecting => self.handle_connect_timeout(now, token),
+            Phase::Handshaking | Phase::Retired => {
                 self.close_connection(now, token, &ConnectionError::Timeout);
             }
+        }
+    }
+
+    /// Fails the attempt `token`, so that the next one starts. One socket per unconnected peer stays open,
+    /// because the round trip may exceed the timeout. A longer timeout alone would delay noticing a heal.
+    fn handle_connect_timeout(&mut self, now: Duration, token: Token) {
+        let (connection, error) = (&self.connections[&token], ConnectionError::Timeout);
+        let address = connection.remote_address;
+        if let Some(peer_id) = connection.peer_id
+            && let Some(peer) = self.peers.get_mut(&peer_id)
+            && peer.dial_token == Some(token)
+            && peer.active_token.is_none()
+            && (peer.extended_dial_token).is_none_or(|token| !self.connections.contains_key(&token))
+        {
+            peer.extended_dial_token = peer.dial_token.take();
+            self.get_connection(token).connect_timeout = EXTENDED_CONNECT_TIMEOUT;
+            self.handle_dial_failure(now, peer_id, &address, &error);
+        } else {
+            self.close_connection(now, token, &error);
+        }
+    }
+
+    /// Closes the extended attempt to `peer_id` unless TCP has connected. It would replace the active connection.
+    pub(super) fn cancel_extended_dial(&mut self, peer_id: NodeId) {
+        let peer = self.peers.entry(peer_id).or_default();
+        if let Some(token) = peer.extended_dial_token.take()
+            && (self.connections.get(&token))
+                .is_some_and(|connection| connection.phase == Phase::Connecting)
+        {
+            self.connections.remove(&token);
         }
     }
 

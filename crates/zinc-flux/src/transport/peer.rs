@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub active_token: Option<Token>,
     /// The outbound connection that is not yet established.
     pub dial_token: Option<Token>,
+    /// The latest attempt that has continued after its timeout, beside later ones. It may have closed.
+    pub extended_dial_token: Option<Token>,
     /// The earliest time of the next connection attempt.
     pub next_dial_time: Duration,
     pub failed_dial_count: u32,

@@ -3,7 +3,9 @@
 use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
-use super::connection::IDLE_TIMEOUT;
+use socket2::SockRef;
+
+use super::connection::{EXTENDED_CONNECT_TIMEOUT, IDLE_TIMEOUT};
 use super::lifecycle::MAX_IDLE_CONNECTION_COUNT;
 use super::peer::MAX_QUEUED_BYTES;
 use super::*;
@@ -265,6 +267,62 @@ fn replaces_silent_connection() {
     network.now += Duration::from_millis(200);
     network.deliver_packet(0, 1, b"second");
     assert!(!network.has_packet(1, 0, b"lost"));
+}
+
+/// Removes node 1 from the network and fills its accept queue, so that the kernel drops further SYNs.
+fn block_listener(network: &mut Network) -> (Endpoint, std::net::TcpStream) {
+    let endpoint = network.endpoints.pop().unwrap();
+    let listener = SockRef::from(&endpoint.transport.listener.socket);
+    listener.listen(0).unwrap();
+    let socket = std::net::TcpStream::connect(&network.addresses[&NodeId(1)]).unwrap();
+    (endpoint, socket)
+}
+
+fn unblock_listener(network: &mut Network, endpoint: Endpoint) {
+    let listener = SockRef::from(&endpoint.transport.listener.socket);
+    listener.listen(8).unwrap();
+    network.endpoints.push(endpoint);
+}
+
+/// Sends a packet from node 0 to node 1 every 100 ms for `duration`.
+fn send_periodic_packets(network: &mut Network, duration: Duration) {
+    let end_time = network.now + duration;
+    while network.now < end_time {
+        network.send_packet(0, 1, b"lost");
+        network.run_step();
+        network.now += Duration::from_millis(100);
+    }
+}
+
+#[test]
+fn connects_when_tcp_takes_longer_than_the_connect_timeout() {
+    let mut network = Network::new();
+    let (endpoint, _socket) = block_listener(&mut network);
+    network.send_packet(0, 1, b"lost");
+    network.run_step();
+    network.now += Duration::from_secs(2);
+    network.run_step();
+    // No packet starts another attempt, so only TCP's retransmission of the first SYN can connect.
+    unblock_listener(&mut network, endpoint);
+    network.wait_until(|network| network.count_connections(Phase::Active) == 2);
+    network.deliver_packet(0, 1, b"first");
+    assert!(!network.has_disconnect());
+}
+
+#[test]
+fn extended_attempt_delays_no_other_and_ends_with_the_outage() {
+    let mut network = Network::new();
+    let (endpoint, _socket) = block_listener(&mut network);
+    send_periodic_packets(&mut network, 3 * EXTENDED_CONNECT_TIMEOUT);
+    let attempt_count = network.endpoints[0].transport.last_token.0;
+    assert!(attempt_count >= 18, "{attempt_count} attempts in 9 s");
+    assert!(network.get_metrics(0).connection_count <= 2);
+
+    unblock_listener(&mut network, endpoint);
+    send_periodic_packets(&mut network, Duration::from_millis(600));
+    network.deliver_packet(0, 1, b"first");
+    assert_eq!(network.count_connections(Phase::Connecting), 0);
+    assert!(!network.has_disconnect());
 }
 
 #[test]
