@@ -62,3 +62,17 @@ Two runs of the last build offered 30,000 commands/s to two cores for 32 s. Thes
 - Clients hold up to 5 s of refused commands, so latency is normal only once that backlog has drained.
 
 With 8,000 idle regions on five nodes, two cores and 60,000 commands/s (N820), the nodes completed 10,000 per second, shed the rest, and had no failover.
+
+## Steady CPU steal
+
+`cpu_steal.toml` with 60% steal, pauses of up to 30 ms and 40,000 commands/s has a p99 of 80 ms without a limit. Its timers are late and it misses a fifth of its ticks,
+so the limit began after about 20 s, fell to its minimum, and stayed: 5,400 commands/s at a p99 of 5 s, with no better borders. A node cannot tell that from a machine
+that its own commands saturate, so the limit is now its own test (`tick_tolerance.rs`).
+
+| Build | Shed in `cpu_steal.toml` | Ticks on time in `overload_spread.toml`, 15,000 commands/s on two cores |
+|---|---|---|
+| The limit stays | 1,300,000 in 60 s | 94% |
+| It ends after 1.5 s of consecutive readings at a quarter of the rate | 1,350,000 in 60 s. The rate probably varied too much | 85% |
+| It ends after 3 s below half of the rate, by the mean of the missed ticks | 46,000 in 50 s | 84%. Four of 48 nodes ended their limit |
+
+These are single runs at a load average of about 100. The last one's borders were four times as late as the first one's before any limit had ended, so the cost under a real overload is not established.

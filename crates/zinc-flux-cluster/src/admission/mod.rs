@@ -8,6 +8,7 @@ mod cpu_meter;
 mod credits;
 mod move_pacer;
 mod slices;
+mod tick_tolerance;
 mod work_limit;
 
 use std::time::Duration;

@@ -14,6 +14,7 @@ use zinc_flux_ledger::RegionId;
 
 use super::AdmissionConfig;
 use super::cpu_meter::CpuReading;
+use super::tick_tolerance::TickTolerance;
 
 /// A late node works in larger batches, so its queues end a burst sooner than refusals would. It may
 /// have these delays for `max_burst_duration`. Beyond them, timeouts cause further work.
@@ -24,9 +25,8 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(20);
 const MAX_BACKLOG_AGE: Duration = Duration::from_millis(100);
 /// Credits keep a flood below this, unless its commands take far longer than their cost suggests.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(400);
-/// A node that exceeds both of these misses ticks for lack of CPU. The first alone may be due to its
-/// host, and the second to a busy thread that serves every tick.
-const MAX_MISSED_TICK_FRACTION: f64 = 0.04;
+/// A node that exceeds both its `TickTolerance` and this misses ticks for lack of CPU. The first alone may be
+/// due to its host, and the second to a busy thread that serves every tick.
 const MAX_TICKING_TIMER_DELAY: Duration = Duration::from_micros(1500);
 /// A higher rate, in cores, is no limit.
 const MAX_RATE: f64 = 16.0;
@@ -78,6 +78,7 @@ pub(crate) struct WorkLimit {
     reading_time: Duration,
     traffic: Traffic,
     was_late: bool,
+    tick_tolerance: TickTolerance,
     /// The time of the latest reading that showed a shortage.
     shortage_time: Option<Duration>,
     /// How long the shortage has lasted, up to twice `max_burst_duration`. It falls half as fast as it rises.
@@ -88,13 +89,28 @@ fn hash_flow(region: RegionId, caller: &str) -> [u64; 2] {
     [None, Some(region)].map(|region| FxBuildHasher.hash_one((caller, region)))
 }
 
-fn compute_rate_factor(reading: CpuReading, pressure: f64) -> f64 {
+/// Returns how many times later the node is than it may be for long, apart from its ticks.
+fn compute_delay_pressure(reading: CpuReading) -> f64 {
+    compute_pressure(reading, MAX_TIMER_DELAY, MAX_BACKLOG_AGE)
+        .max(reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY))
+}
+
+fn compute_pressure(
+    reading: CpuReading,
+    max_timer_delay: Duration,
+    max_backlog_age: Duration,
+) -> f64 {
+    (reading.timer_delay.div_duration_f64(max_timer_delay))
+        .max(reading.backlog_age.div_duration_f64(max_backlog_age))
+}
+
+fn compute_rate_factor(reading: CpuReading, pressure: f64, max_missed_fraction: f64) -> f64 {
     let mut factor = pressure.powf(PRESSURE_EXPONENT);
     if pressure > 1.0 {
         // The commands that already wait take their part of the capacity.
         factor /= 1.0 + reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY);
     }
-    let max_factor = match reading.missed_tick_fraction > MAX_MISSED_TICK_FRACTION {
+    let max_factor = match reading.missed_tick_fraction > max_missed_fraction {
         true => MAX_CAUTIOUS_RATE_FACTOR,
         false => MAX_RATE_FACTOR,
     };
@@ -167,17 +183,11 @@ impl WorkLimit {
         elapsed: Duration,
         is_refusing: bool,
     ) -> f64 {
-        let compute_pressure = |max_timer_delay, max_backlog_age| {
-            (reading.timer_delay.div_duration_f64(max_timer_delay))
-                .max(reading.backlog_age.div_duration_f64(max_backlog_age))
-        };
         let tick_pressure = (reading
             .timer_delay
             .div_duration_f64(MAX_TICKING_TIMER_DELAY))
-        .min(reading.missed_tick_fraction / MAX_MISSED_TICK_FRACTION);
-        let pressure = tick_pressure
-            .max(compute_pressure(MAX_TIMER_DELAY, MAX_BACKLOG_AGE))
-            .max(reading.queueing_delay.div_duration_f64(MAX_QUEUEING_DELAY));
+        .min(reading.missed_tick_fraction / self.tick_tolerance.get_max_missed_fraction());
+        let pressure = tick_pressure.max(compute_delay_pressure(reading));
         let is_short = (is_refusing || pressure > 1.0) && elapsed < MAX_READING_DURATION;
         self.shortage_time = is_short.then_some(self.reading_time).or(self.shortage_time);
         self.burst_duration = match is_short {
@@ -185,8 +195,19 @@ impl WorkLimit {
             false => self.burst_duration.saturating_sub(elapsed / 2),
         };
         match self.burst_duration < self.max_burst_duration {
-            true => compute_pressure(MAX_BURST_TIMER_DELAY, MAX_BURST_BACKLOG_AGE),
+            true => compute_pressure(reading, MAX_BURST_TIMER_DELAY, MAX_BURST_BACKLOG_AGE),
             false => pressure,
+        }
+    }
+
+    /// Removes a limit that has not brought the ticks back. The node then had no shortage.
+    fn remove_ineffective_limit(&mut self, now: Duration, reading: CpuReading, has_refused: bool) {
+        (self.tick_tolerance).record_reading(now, reading.missed_tick_fraction);
+        let is_for_ticks = has_refused && compute_delay_pressure(reading) <= 1.0;
+        if let Some(limit) = &self.limit
+            && (self.tick_tolerance).evaluate_limit(now, limit.rate, is_for_ticks)
+        {
+            (self.limit, self.burst_duration) = (None, Duration::ZERO);
         }
     }
 
@@ -195,6 +216,7 @@ impl WorkLimit {
         let traffic = std::mem::take(&mut self.traffic);
         let elapsed = now - std::mem::replace(&mut self.reading_time, now);
         (self.limit).take_if(|limit| now >= limit.expiry_time || limit.rate > MAX_RATE);
+        self.remove_ineffective_limit(now, reading, traffic.refused_count > 0);
         let is_refusing = self.limit.is_some() && traffic.refused_count > 0;
         let pressure = self.update_pressure(reading, elapsed, is_refusing);
         let finished_rate = traffic.finished_work.div_duration_f64(elapsed);
@@ -202,14 +224,17 @@ impl WorkLimit {
         let was_late = std::mem::replace(&mut self.was_late, is_late);
         let limit = match &mut self.limit {
             Some(limit) => limit,
-            None if is_late && was_late => self.limit.insert(Limit {
-                rate: finished_rate,
-                drain_time: now,
-                expiry_time: now,
-                retry_delay: MIN_RETRY_DELAY,
-                usages_s: FxHashMap::default(),
-                total_usage_s: MIN_USAGE_S,
-            }),
+            None if is_late && was_late => {
+                (self.tick_tolerance).record_limit_start(finished_rate, self.min_rate);
+                self.limit.insert(Limit {
+                    rate: finished_rate,
+                    drain_time: now,
+                    expiry_time: now,
+                    retry_delay: MIN_RETRY_DELAY,
+                    usages_s: FxHashMap::default(),
+                    total_usage_s: MIN_USAGE_S,
+                })
+            }
             None => return,
         };
         if is_late {
@@ -217,7 +242,8 @@ impl WorkLimit {
             limit.rate = finished_rate;
         }
         if is_late || is_refusing {
-            let factor = compute_rate_factor(reading, pressure);
+            let max_missed_fraction = self.tick_tolerance.get_max_missed_fraction();
+            let factor = compute_rate_factor(reading, pressure, max_missed_fraction);
             limit.rate = self.min_rate.max(limit.rate * factor);
             limit.expiry_time = now + LIMIT_LIFETIME + elapsed.min(MAX_READING_DURATION);
         }
@@ -339,6 +365,26 @@ mod tests {
             let percents = Node::new().run_flows(60, [(0, "a", 1, 20)], |_| reading);
             assert_eq!(percents, [100], "{reading:?}");
         }
+    }
+
+    #[test]
+    fn missed_ticks_that_refusals_do_not_prevent_end_the_limit() {
+        let (mut node, load) = (Node::new(), [(0, "a", 1, 3)]);
+        let read_stolen_core = |_| build_reading(5000, 0.16);
+        let [percent] = node.run_flows(20, load, read_stolen_core);
+        assert!((80..100).contains(&percent), "{percent}%");
+        assert_eq!(node.run_flows(120, load, read_stolen_core), [100]);
+        assert_eq!(node.limit.find_shortage(node.now), Some(false));
+
+        // An overload is still limited, and as strictly as before once the steal has ended.
+        let flood = [(0, "a", 1, 20)];
+        node.run_flows(20, flood, read_half_core);
+        let [percent] = node.run_flows(10, flood, read_half_core);
+        assert!((28..=45).contains(&percent), "{percent}% of two cores");
+        node.run_flows(40, load, read_half_core);
+        node.run_flows(20, flood, read_half_core);
+        let [percent] = node.run_flows(10, flood, read_half_core);
+        assert!((23..=27).contains(&percent), "{percent}% of two cores");
     }
 
     #[test]
