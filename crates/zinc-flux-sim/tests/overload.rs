@@ -8,6 +8,8 @@ use zinc_flux_workload::file::{Fault, FaultKind, NetworkDegradation};
 
 /// A frame, two slices and the commit.
 const MAX_LATENCY: Duration = Duration::from_millis(60);
+/// The longest background job of the simulator.
+const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
 
 /// Returns a scenario whose commits wait for no job, because those take up to 200 ms at random.
 fn build_prompt_scenario(seed: u64) -> Scenario {
@@ -42,13 +44,14 @@ fn run_flood(
 #[test]
 fn flood_delays_only_its_caller_and_ends_with_the_load() {
     for (seed, overload_factor) in [(0, 3), (1, 3), (2, 10), (3, 10)] {
-        let outcome = run_flood(
-            build_prompt_scenario(seed),
-            overload_factor,
-            Some(MAX_LATENCY),
-        );
-        for path in [FaultPath::LeaderChanged, FaultPath::TickBackpressure] {
-            assert_eq!(outcome.coverage.get_count(path), 0, "seed {seed}: {path:?}");
+        for (scenario, max_latency) in [
+            (build_prompt_scenario(seed), MAX_LATENCY),
+            (Scenario::new(seed), MAX_LATENCY + MAX_JOB_DURATION),
+        ] {
+            let outcome = run_flood(scenario, overload_factor, Some(max_latency));
+            for path in [FaultPath::LeaderChanged, FaultPath::TickBackpressure] {
+                assert_eq!(outcome.coverage.get_count(path), 0, "seed {seed}: {path:?}");
+            }
         }
     }
 }
