@@ -293,6 +293,16 @@ fn a_transfer_follows_its_account_and_waits_when_it_is_ahead() {
     cluster.apply_command(8, [build_carry(BUYER, 3)]);
     cluster.wait_for_holdings([95, 105], SELLER);
 
+    // The payer's region knows a location that a second, delayed carry has outdated.
+    cluster.delay_packets(3, 7, 150);
+    cluster.apply_command(3, [build_carry(BUYER, 7)]);
+    cluster.apply_command(0, [build_transfer(5, &[])]);
+    cluster.wait_for_holdings([90, 110], SELLER);
+    assert_eq!(
+        cluster.list_notices(7),
+        [NoticeKind::AccountArrived, NoticeKind::TransferArrived]
+    );
+
     let mut cluster = start_market();
     cluster.delay_packets(8, 3, 150);
     cluster.apply_command(8, [build_carry(BUYER, 3)]);
