@@ -67,3 +67,44 @@ A zone loss on one machine does not reproduce the congestion, so only a full-siz
 | `offline_payments.toml`, 12+10 s | A command p99 of 48, 50 and 40 ms | A transfer's lookup makes it miss the commit of its batch's moves, which costs about 6 ms. The rest was not separated from the host's load |
 | A third of `idle_world_trade.toml` | 33,000 commands/s on 4.7 cores, at a p99 of 270 ms | 140 µs per command in a flat profile. Each has its own record on three cold replicas |
 | One region with the peak's mix | About 75,000 commands/s | The leader's lock, at 11 µs per command. The gate takes a tenth, and applying the records a fifth |
+
+## Local optimizations of a hot leader
+
+**They do not let a hot region serve the burst.** One of seven changes had a measurable gain, of about 1% of the leader's CPU time, which is below the noise of the totals. The others were discarded.
+
+The load was `peak_evening_small.toml` with all of 12,000 players in one region, states of 1 KiB, 96 x 48 regions of 1,024 cells and 400,000 offline accounts, on 6 cores of a host with a load average of 80 to 120.
+The figures are `perf` samples of the leader's process (1,800 Hz for 6 s, with call graphs), because that host has no instruction counter. One build had all seven changes. The runs, each before and after:
+
+- A and B: 16 nodes, 24 clients, 48,000 commands/s.
+- C: 64 nodes, 12 clients, 30,000 commands/s, so that receivers pace their payments.
+- D: as A, with 84,000 commands/s offered. It completed 74,000/s before and 55,000/s after, in one run each. The earlier build also completed only 52,000/s of 60,000/s in another run.
+
+| Change, and the samples of its functions | A | B | C | D | Kept |
+|---|---|---|---|---|---|
+| A release of deliveries searches the outbox once instead of four times | 148, 81 | 111, 69 | 79, 52 | 142, 58 | Yes |
+| A list of the changed streams replaces the sender's scan of the outbox (all of `send_batches`) | 266, 290 | 254, 303 | 174, 205 | 274, 252 | No |
+| The gate reviews parked requests in place (its own samples) | 10, 8 | 3, 7 | 2, 7 | 35, 27 | No |
+| A packet reserves twice the size of a large part | 103, 153 | 99, 148 | 93, 83 | 176, 109 | No |
+| The record reserves its previous size, and the command buffers retain 4 KiB | 14, 12 | 10, 10 | 3, 7 | 16, 5 | No |
+| The view's gate prefetches the operations | 10, 20 | 10, 10 | 10, 6 | 29, 13 | No |
+| A receipt is written with one search | 10, 8 | 10, 10 | 1, 7 | 11, 10 | No |
+| All samples in the node's core | 3,300, 3,500 | 3,160, 3,260 | 2,230, 2,120 | 4,190, 3,460 | |
+
+Columns A and B are recomputed from rounded ratios, so each count may be off by 2.
+
+The scan, whose `retain` is probably the `extract_if` of the profile at full size, takes about 1% here. It probably also loads the queues that the batches then copy: without it, `select_batch` took twice as long in run C.
+A leader at full size has more streams in flight, and the list was not measured there. The lookups of a peer's address and of a route take 1 to 2% each, and were not changed.
+
+The profile is flat, and its leaves are mostly first accesses to objects that another thread or an earlier pass has allocated. These are the shares of a saturated leader's `NodeCore::process`:
+
+| Work | Share |
+|---|---|
+| General commands | 19% |
+| Flat runs | 8% |
+| The gates' first passes over a request | 9% |
+| Reviews of parked requests. Half of that lists their accounts again, probably because each dropped forwarding record changes the closure version | 9% |
+| Arrivals, acknowledgements and frames of carries | 9% |
+| Sending and releasing deliveries | 10% |
+| Lookups, Raft, and the replicas of other regions | about 20% |
+
+A large gain needs flat transfers, offers and carries, and a thread that executes without the node's lock. Both change formats or concurrency.

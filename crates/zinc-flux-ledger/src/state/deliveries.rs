@@ -5,6 +5,7 @@
 //! It may drop that receipt once an audit has shown that no outbox holds a delivery of its epoch, and
 //! from then on ignores such deliveries. See `journal/deliveries.md`.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
@@ -329,12 +330,12 @@ impl Deliveries {
 
     /// Reverts the latest [`push_delivery`](Self::push_delivery).
     pub fn pop_delivery(&mut self, stream: StreamId) {
-        let delivery = (self
-            .outbox
-            .get_mut(&stream)
-            .and_then(|queue| queue.deliveries.pop_back()))
-        .expect("an uncommitted delivery is never released");
-        self.subtract_bytes(stream, delivery.payload.measure_bytes());
+        let mut delivery = None;
+        self.shorten_queue(stream, |deliveries| {
+            delivery = deliveries.pop_back();
+            (delivery.as_ref()).map_or(0, |delivery| delivery.payload.measure_bytes())
+        });
+        let delivery = delivery.expect("an uncommitted delivery is never released");
         add_to_totals(
             &mut self.sent_totals,
             Sign::Debit,
@@ -345,17 +346,15 @@ impl Deliveries {
 
     /// Drops the deliveries up to `sequence`, which the receiver has applied.
     pub fn release_deliveries(&mut self, stream: StreamId, sequence: u64) {
-        if let Some(DeliveryQueue { deliveries, .. }) = self.outbox.get_mut(&stream) {
-            let count = deliveries
-                .iter()
-                .take_while(|delivery| delivery.id.sequence <= sequence)
-                .count();
-            let sizes = deliveries
-                .drain(..count)
-                .map(|delivery| delivery.payload.measure_bytes());
-            let byte_count = sizes.sum();
-            self.subtract_bytes(stream, byte_count);
-        }
+        self.shorten_queue(stream, |deliveries| {
+            let mut byte_count = 0;
+            while let Some(delivery) =
+                deliveries.pop_front_if(|first| first.id.sequence <= sequence)
+            {
+                byte_count += delivery.payload.measure_bytes();
+            }
+            byte_count
+        });
     }
 
     /// Drops the deliveries of `stream` that have one of `sequences`. They still count as sent.
@@ -366,16 +365,21 @@ impl Deliveries {
         }
     }
 
-    /// Accounts for deliveries of `byte_count` bytes that have left the queue of `stream`.
-    fn subtract_bytes(&mut self, stream: StreamId, byte_count: usize) {
-        let queue = self
-            .outbox
-            .get_mut(&stream)
-            .expect("the queue had the deliveries");
+    /// Calls `remove_deliveries` on the queue of `stream`, if there is one. It returns the removed bytes.
+    fn shorten_queue(
+        &mut self,
+        stream: StreamId,
+        remove_deliveries: impl FnOnce(&mut VecDeque<Delivery>) -> usize,
+    ) {
+        let Entry::Occupied(mut entry) = self.outbox.entry(stream) else {
+            return;
+        };
+        let queue = entry.get_mut();
+        let byte_count = remove_deliveries(&mut queue.deliveries);
         queue.byte_count -= byte_count;
         self.outbox_bytes -= byte_count;
         if queue.deliveries.is_empty() {
-            self.outbox.remove(&stream);
+            entry.remove();
         }
     }
 

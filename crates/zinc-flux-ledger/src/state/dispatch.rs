@@ -246,9 +246,9 @@ impl RegionState {
         sequence: u64,
         receiver: RegionId,
     ) {
-        let queue = self.deliveries.list_queue(stream);
-        for delivery in queue
-            .take_while(|delivery| receiver != stream.to_region && delivery.id.sequence <= sequence)
+        let queue = (receiver != stream.to_region).then(|| self.deliveries.list_queue(stream));
+        for delivery in
+            (queue.into_iter().flatten()).take_while(|delivery| delivery.id.sequence <= sequence)
         {
             if let Payload::Account(account, _) = delivery.payload
                 && let Some(pointer) = self.accounts.departures.get_mut(&account)
