@@ -37,6 +37,8 @@ const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Node {
     pub context: NodeContext,
     pub disk: SimulatedFileSystem,
+    /// Whether a fault has flipped bits on `disk`.
+    pub has_corrupted_disk: bool,
     pub restore_points: BTreeMap<usize, DiskImage>,
     pub process: Option<Box<Process>>,
     pub is_paused: bool,
@@ -64,6 +66,7 @@ impl Node {
         Self {
             context,
             disk,
+            has_corrupted_disk: false,
             restore_points: BTreeMap::new(),
             process: None,
             is_paused: false,
@@ -257,6 +260,7 @@ impl Node {
                 coverage.mark_path(FaultPath::DiskWiped);
             }
             DiskDamage::Corruption => {
+                self.has_corrupted_disk = true;
                 self.disk.flip_bits(rng.usize(1..=4), rng);
                 // Packs hold too few of the sectors to be hit often.
                 let mut names = self.disk.list_files().expect("listing never fails");

@@ -4,12 +4,13 @@
 //! used, and replicas at the same log index hold the same state. The operator intervenes only in the one
 //! case that the design allows: a machine is lost while a voter has to rejoin or a replica is demoted.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{NodeCore, RegionRequest, ShardId};
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId, RejoinStatus};
 use zinc_flux_workload::DiskDamage;
 
@@ -120,23 +121,34 @@ async fn check_region(simulation: &Simulation, region: RegionId) {
     }
 }
 
+/// Iterates over the replicas of `region`, except one whose blobs an injected corruption has made unreadable.
+fn list_readable_states(
+    cluster: &Cluster,
+    region: RegionId,
+) -> impl Iterator<Item = Cow<'_, RegionState>> {
+    cluster.get_nodes().iter().filter_map(move |node| {
+        let state = node.get_core()?.get_region_state(region)?;
+        let is_damaged = node.has_corrupted_disk
+            && (state.encode_with_blobs())
+                .and_then(|snapshot| snapshot.pack())
+                .is_err();
+        (!is_damaged).then_some(state)
+    })
+}
+
 fn has_diverged(cluster: &Cluster, region: RegionId) -> bool {
     let mut snapshots = BTreeMap::new();
-    list_cores(cluster)
-        .filter_map(|core| core.get_region_state(region))
-        .any(|state| {
-            let snapshot = state.encode_snapshot();
-            snapshots
-                .insert(state.get_applied_index(), snapshot.clone())
-                .is_some_and(|other| other != snapshot)
-        })
+    list_readable_states(cluster, region).any(|state| {
+        let snapshot = state.encode_snapshot();
+        snapshots
+            .insert(state.get_applied_index(), snapshot.clone())
+            .is_some_and(|other| other != snapshot)
+    })
 }
 
 /// Followers apply records in bulk and are rarely at one index, but their cuts always are.
 fn has_differing_cuts(cluster: &Cluster, region: RegionId) -> bool {
-    let states: Vec<_> = list_cores(cluster)
-        .filter_map(|core| core.get_region_state(region))
-        .collect();
+    let states: Vec<_> = list_readable_states(cluster, region).collect();
     let max_epoch = states.iter().map(|state| state.get_epoch()).max();
     (1..=max_epoch.unwrap_or(0)).any(|epoch| {
         let cuts: Vec<_> = states
