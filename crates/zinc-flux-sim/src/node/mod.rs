@@ -48,6 +48,8 @@ pub(crate) struct Node {
     busy_end_time: Duration,
     /// False for a spare that the operator has not added.
     pub has_started: bool,
+    /// Whether a process has started with the release that supports `NEXT_FORMAT_VERSION`.
+    pub has_run_next_release: bool,
     /// Whether the process that is shutting down is followed by another.
     is_restarting: bool,
     /// When a process starts after such a crash, or `Duration::MAX`.
@@ -73,6 +75,7 @@ impl Node {
             steal_pauses: Vec::new(),
             busy_end_time: Duration::ZERO,
             has_started: false,
+            has_run_next_release: false,
             is_restarting: false,
             crash_restart_time: Duration::MAX,
             is_powered: true,
@@ -215,6 +218,7 @@ impl Node {
             (self.is_powered, self.has_started) = (true, true);
             self.process =
                 Process::start(environment, &mut self.context, self.disk.clone()).map(Box::new);
+            self.has_run_next_release |= self.context.max_format_version == NEXT_FORMAT_VERSION;
         }
     }
 

@@ -23,7 +23,6 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) async fn run_upgrade(simulation: &Simulation) {
     let (mut rng, load_end) = (simulation.fork_rng(), simulation.plan.get_load_end());
     let node_count = simulation.plan.workload.deployment.get_member_count() as usize;
-    let mut outdated_nodes = BTreeSet::from_iter(0..node_count);
     while simulation.get_run_time() < load_end {
         simulation
             .sleep(MAX_STEP_DELAY.mul_f64(rng.f64().powi(3)))
@@ -38,7 +37,6 @@ pub(crate) async fn run_upgrade(simulation: &Simulation) {
         let current_node = rng.choice(Vec::from_iter((0..nodes).filter(is_current)));
         match current_node.filter(|_| rng.u8(..5) > 0) {
             Some(index) => {
-                outdated_nodes.remove(&index);
                 install_release(simulation, index, NEXT_FORMAT_VERSION, StopMode::Terminate);
             }
             None => {
@@ -56,7 +54,7 @@ pub(crate) async fn run_upgrade(simulation: &Simulation) {
             }
         }
         join_outdated_spare(simulation, node_count);
-        check_outdated_nodes(simulation, &outdated_nodes);
+        check_outdated_nodes(simulation, node_count);
     }
 }
 
@@ -161,7 +159,11 @@ fn join_outdated_spare(simulation: &Simulation, index: usize) {
     }
 }
 
-fn check_outdated_nodes(simulation: &Simulation, outdated_nodes: &BTreeSet<usize>) {
+/// Checks the first `node_count` nodes, which were members before the upgrade.
+fn check_outdated_nodes(simulation: &Simulation, node_count: usize) {
+    let is_outdated =
+        |&index: &usize| !simulation.get_cluster().get_nodes()[index].has_run_next_release;
+    let outdated_nodes = BTreeSet::from_iter((0..node_count).filter(is_outdated));
     let has_missed_member = (simulation
         .get_cluster()
         .get_nodes()
