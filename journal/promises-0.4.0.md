@@ -18,12 +18,12 @@ processes that is not kept. The last column is what no such recording checks; th
 | 60 Hz into 0.1 Hz exhausts no memory; an old checkpoint creates nothing; a healed partition duplicates nothing | The world has both rates; old disks; `--machines` | Memory. Partitions last up to 14 s, not 30 s |
 | P6 An acknowledged command takes effect once, and is never lost | `exactly_once`, `command_order`, `command_results`, `overload_effects` | |
 | P7 A fault costs time and never an answer; an old or empty disk catches up first | Every check | Slow, hung and full disks |
-| P8 An ID names one account; a lookup reflects every acknowledged command | `account_lookup`, `account_creation`, `unique_accounts` | More than one registry shard needs more nodes than a run has |
-| P9 A trade is whole; a transfer arrives or returns once | `trade_outcomes`, `trade_atomicity`, `overload_effects` | A return for an overflow or a key conflict; a held transfer; an ID that is created again while a transfer is under way |
+| P8 An ID names one account; a lookup reflects every acknowledged command | `account_lookup`, `account_creation`, `unique_accounts` | |
+| P9 A trade is whole; a transfer arrives or returns once | `trade_outcomes`, `trade_atomicity`, `overload_effects` | A return for an overflow or a key conflict; a held transfer. Only by hand: an ID that is created again while a transfer is under way |
 | P10 The loss of a zone loses no commit and needs no operator, also during moves | `--zones` | "While other machines are slow". A returning zone always has empty disks |
 | P11 Nothing discards a commit or starts a second history under one world ID | `--salvage`, which every check spans | A salvage that accepts a loss; an old world that runs behind a partition |
 | P12 A refused attempt is never executed | `admission`, `overload_effects` | |
-| P12 Overload refuses only its cause, stops no tick, and ends with the load | `overload_isolation`, for one flooded region | The bystander's latency is a statistic. A flood of many regions (N980), which the node-wide work limit is for |
+| P12 Overload refuses only its cause, stops no tick, and ends with the load | `overload_isolation`, for one flooded region | The bystander's latency is a statistic. Only by hand: a flood of many regions (N980), which the node-wide work limit is for |
 | P12 Overload causes no failover | A statistic | It is no check, because balancing also changes leaders, and a busy test machine causes failovers (K10) |
 | P13 The history has each change once and in order, and sums to the balances, also across a salvage | `archive_sums`, `archive_entries`, `archive_order` | A gap beyond the retention; S3, which `.ci/archive` runs; memos |
 
@@ -75,3 +75,23 @@ processes that is not kept. The last column is what no such recording checks; th
 |---|---|
 | `region set-rate` without `--occupied` removed a region's wake rates for good, although the runbook and an alert advise that command | It keeps them, as a tick's `set_tick_rate` does. `--no-wake` removes them |
 | The changelog said that a transfer no longer waits for its recipient's region, but not that 200 no longer proves an existing, reachable recipient | An upgrade step |
+| Two refusals of a removal have a misleading text | Listed as [N1300](bug-N1300-destination-errors-mislead.md) |
+
+## By hand
+
+Release builds of 83bf6684 and 488d7d79, on 3 to 6 nodes of a machine with a load average of 80 to 140. No unit was lost or duplicated, and no answer was wrong.
+
+| Trigger | Count | Result |
+|---|---|---|
+| Invalid options, cell maps and `destination` values | 34 | Each is refused |
+| An overflowing cell, then a backup, a restart of all nodes, and repetitions; maps of 1,000,000 and 4,194,304 cells | 1 each | As documented. The largest map takes 6 s |
+| Removals of each kind while commands fill the cells, with a backup, and in most a kill of a node or of all within 50 ms; 53 with remote hosts | 245 | The heir's cells are exact. In 4, cells filled after a removal without a destination was accepted, and `--modulo` completed it |
+| Restores of those backups | 245 | 179 have the inheritance. 66 have the whole region, and its removal then succeeds |
+| Wake levels after a removed or closed border, a removed occupied region, an inherited account, a closure, an idle timeout, kills, a pause, a restore and a salvage | 2 worlds, one with remote hosts | Every rate is as documented, and the measured ticks match it |
+| A transfer that races or follows a closure or a new creation of the ID, with kills and pauses, in both host modes | 3,225 | 790 returned, and each other one arrived or was refused |
+| A transfer or an offer after an acknowledged closure, while the registry is paused or killed | 48 | 4 got 200, as the manual permits, and returned |
+| 12 regions flooded for 35 s, with three nodes on one core, so that only the node-wide work limit refuses | 2.1 million applied, 249,120 refused | Exact balances. The other token got 200 in all 4,524 commands, within 165 ms. 3 of 12 regions changed their leader without a fault (N980) |
+| The same with kills and pauses, in both host modes | 2.7 million applied, 97,226 refused | Exact balances. The other token got no 429. With remote hosts, nothing was refused |
+| Floods that use commit jobs, while the regions inherit, lose and gain borders and move, with audits and backups; once with kills | 9.9 million applied, 180 removals, 223 backups | Exact balances and cells; every audit is balanced |
+
+A wrong guess: I expected imported accounts to wake a region that has an idle timeout. They do not, because they have not arrived.
