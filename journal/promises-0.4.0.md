@@ -85,12 +85,12 @@ Release builds of 83bf6684 and 488d7d79, on 3 to 6 nodes of a machine with a loa
 |---|---|---|
 | Invalid options, cell maps and `destination` values | 34 | Each is refused |
 | An overflowing cell, then a backup, a restart of all nodes, and repetitions; maps of 1,000,000 and 4,194,304 cells | 1 each | As documented. The largest map takes 6 s |
-| Removals of each kind while commands fill the cells, with a backup, and in most a kill of a node or of all within 50 ms; 53 with remote hosts | 245 | The heir's cells are exact. In 4, cells filled after a removal without a destination was accepted, and `--modulo` completed it |
+| Removals of each kind while commands fill the cells, with a backup, and in most a kill of a node or of all within 50 ms; 53 with remote hosts | 245 | The heir's cells are exact. Of 59 without a destination, 23 were refused and 4 stayed incomplete; `--modulo` completed those |
 | Restores of those backups | 245 | 179 have the inheritance. 66 have the whole region, and its removal then succeeds |
 | Wake levels after a removed or closed border, a removed occupied region, an inherited account, a closure, an idle timeout, kills, a pause, a restore and a salvage | 2 worlds, one with remote hosts | Every rate is as documented, and the measured ticks match it |
 | A transfer that races or follows a closure or a new creation of the ID, with kills and pauses, in both host modes | 3,225 | 790 returned, and each other one arrived or was refused |
 | A transfer or an offer after an acknowledged closure, while the registry is paused or killed | 48 | 4 got 200, as the manual permits, and returned |
-| 12 regions flooded for 35 s, with three nodes on one core, so that only the node-wide work limit refuses | 2.1 million applied, 249,120 refused | Exact balances. The other token got 200 in all 4,524 commands, within 165 ms. 3 of 12 regions changed their leader without a fault (N980) |
+| 12 regions flooded for 35 s, with three nodes on one core, so that only the node-wide work limit refuses | 2.1 million applied, 249,120 refused | Exact balances. The other token got 200 in all 4,524 commands. 3 of 12 regions changed their leader without a fault (N980) |
 | The same with kills and pauses, in both host modes | 2.7 million applied, 97,226 refused | Exact balances. The other token got no 429. With remote hosts, nothing was refused |
 | Floods that use commit jobs, while the regions inherit, lose and gain borders and move, with audits and backups; once with kills | 9.9 million applied, 180 removals, 223 backups | Exact balances and cells; every audit is balanced |
 
