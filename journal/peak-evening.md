@@ -155,3 +155,5 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
 12. In run F, which regions and which kinds of command were late or shed, and what did their leaders and the kernel spend their CPU on? A twentieth of the size shows none of it.
     That needs F's 48 machines for 80 s, without faults.
 13. What do payments without a trace, direct connections for busy payers, measured costs and shared view pages gain there? Does the crowded region keep up, also in the burst and after the zone's loss?
+14. Run J was limited by the packet rate of its machines, the players' included. Does the world recover from the burst and the zone's loss if it stays below that rate?
+    Two thirds of the machines must carry the load, so that takes 84 of six cores, and 16 for the players.
