@@ -157,3 +157,5 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
 13. What do payments without a trace, direct connections for busy payers, measured costs and shared view pages gain there? Does the crowded region keep up, also in the burst and after the zone's loss?
 14. Run J was limited by the packet rate of its machines, the players' included. Does the world recover from the burst and the zone's loss if it stays below that rate?
     Two thirds of the machines must carry the load, so that takes 84 of six cores, and 16 for the players.
+15. On those machines, does it survive real power losses, which drop unsynced writes, and a real loss of a zone, in which the machines stop answering at the network level?
+16. What breaks first when the commands, the transfers or the accounts are raised?
