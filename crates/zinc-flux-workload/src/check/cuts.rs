@@ -48,6 +48,9 @@ pub(super) fn check_cuts<'a>(
             final_cut = cut;
         }
     }
+    if result.escrow_units_after_drain > 0 {
+        describe_undrained_regions(&final_cut, result);
+    }
     let missing_count = plan.world.regions.len() - final_cut.len();
     if missing_count > 0 {
         result.missing_observation_count += missing_count as u64;
@@ -144,6 +147,17 @@ fn check_deliveries(cut: &Cut<'_>, quantity: usize, result: &mut Correctness) ->
         result.add_finding(format_args!("quantity {quantity}: deliveries have {in_transit} units in transit and {pending} pending"));
     }
     held + in_transit.min(pending).max(0)
+}
+
+fn describe_undrained_regions(cut: &Cut<'_>, result: &mut Correctness) {
+    for (region, observation) in cut {
+        let (held, pending) = (&observation.held_totals, &observation.pending_deliveries);
+        if held.iter().chain(pending).any(|&units| units != 0) {
+            result.add_finding(format_args!(
+                "region {region} has {held:?} units in offers and held messages, and {pending:?} in unacknowledged deliveries"
+            ));
+        }
+    }
 }
 
 /// Returns the number of units in escrow.

@@ -232,8 +232,13 @@ impl Checker {
             .as_ref()
             .map(|players| players.command_mix);
         let has_partners = mix.is_some_and(|mix| mix.transfer + mix.trade > 0.0);
+        let has_players = |&(index, count): &(u32, u32)| {
+            let mut regions = self.plan.list_regions();
+            regions.any(|region| self.plan.get_player_host_index(region, count) == index)
+        };
+        let player_hosts = Vec::from_iter(self.truncated_hosts.iter().copied().filter(has_players));
         let is_truncated = |first_region: Option<RegionId>| {
-            self.truncated_hosts.iter().any(|&(index, count)| {
+            player_hosts.iter().any(|&(index, count)| {
                 has_partners
                     || first_region.is_none_or(|region| {
                         self.plan.get_player_host_index(region, count) == index

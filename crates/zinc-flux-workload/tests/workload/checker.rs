@@ -217,6 +217,25 @@ fn tolerates_missing_ticks_only_after_a_host_failure_and_resumes_checking() {
 }
 
 #[test]
+fn failed_host_exempts_accounts_only_if_it_ran_players() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    let account_count = run.build_report().correctness.verified_account_count;
+    // With two spare hosts, host 1 runs all players.
+    let host_count = run.plan.workload.deployment.get_machine_count() + 2;
+    for (host_index, expected_count) in [(2, account_count), (1, 0)] {
+        run.observations.push(Observation::Truncated {
+            host_index,
+            host_count,
+        });
+        assert_eq!(
+            run.build_report().correctness.verified_account_count,
+            expected_count
+        );
+    }
+    assert!(account_count > 0);
+}
+
+#[test]
 fn detects_a_source_that_no_tick_applied() {
     let mut run = ReferenceRun::record(Scenario::Failover, &["quantities.0.source_fraction=0.5"]);
     assert_violations(&run, &[]);
