@@ -93,6 +93,8 @@ pub(super) struct Replica {
     backlog: Backlog,
     /// Whether the region is in [`SharedResources::apply_job_regions`] or in `commit_job_regions`.
     awaits_apply_job: bool,
+    /// When the records that wait for a commit job are applied without it.
+    commit_job_deadline: Option<Duration>,
     /// The commits that a leader handles in a later slice, as if it had learned of them later. Every
     /// other event, and every request without commands, is handled after them.
     pub postponed_commits: VecDeque<(LogId, Bytes)>,
@@ -130,6 +132,7 @@ impl Replica {
             state: ReplicaState::new(state),
             backlog: Backlog::default(),
             awaits_apply_job: false,
+            commit_job_deadline: None,
             postponed_commits: VecDeque::new(),
             job: None,
             is_blocked: false,
@@ -465,10 +468,12 @@ impl Replica {
         {
             self.sweep_accounts(context, EvictedAccounts::default());
         }
+        self.recall_late_commit_job(context, shared)?;
         self.resume_reads(context);
         let timeout = self.advance_leadership(context, condition, shared)?;
-        self.request_commit_job(shared);
-        Ok(timeout.into_iter().chain(self.sweep_time).min())
+        self.request_commit_job(context.now.monotonic, shared);
+        let timeouts = [timeout, self.sweep_time, self.commit_job_deadline];
+        Ok(timeouts.into_iter().flatten().min())
     }
 
     fn advance_leadership(

@@ -5,6 +5,8 @@
 //! A read waits for the records that had committed when it arrived, and for no later one. The replica
 //! advances between two jobs, so neither frames nor reads starve. A record that changes the links is applied alone.
 
+use std::time::Duration;
+
 use super::{OrderedInput, Replica, SharedResources};
 use crate::context::Context;
 use crate::error::FatalError;
@@ -12,6 +14,9 @@ use crate::message::get_group_id;
 use crate::region::backlog::LARGE_RECORD_BYTES;
 use crate::region::commit_queue::CommitQueue;
 use zinc_flux_replication::GroupEvent;
+
+/// A commit job takes a few milliseconds. After this time its thread is stalled, and the leader applies the records.
+const COMMIT_JOB_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replica {
     fn get_commit_queue(&self) -> Option<&CommitQueue> {
@@ -71,12 +76,25 @@ impl Replica {
         Ok(())
     }
 
+    /// Applies and releases the records of a commit job that has exceeded `COMMIT_JOB_TIMEOUT`.
+    pub(super) fn recall_late_commit_job(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<(), FatalError> {
+        let deadline = (self.commit_job_deadline).take_if(|time| *time <= context.now.monotonic);
+        if deadline.is_some() && self.has_delegated_commits() && self.state.has_loan() {
+            self.apply_backlog(context, shared)?;
+        }
+        Ok(())
+    }
+
     /// Asks for the next commit job, unless one runs or none is needed.
-    pub(super) fn request_commit_job(&mut self, shared: &mut SharedResources) {
-        if self.has_delegated_commits()
-            && !self.state.has_loan()
-            && !std::mem::replace(&mut self.awaits_apply_job, true)
-        {
+    pub(super) fn request_commit_job(&mut self, now: Duration, shared: &mut SharedResources) {
+        if !self.has_delegated_commits() {
+            self.commit_job_deadline = None;
+        } else if !self.state.has_loan() && !std::mem::replace(&mut self.awaits_apply_job, true) {
+            self.commit_job_deadline = Some(now + COMMIT_JOB_TIMEOUT);
             shared.commit_job_regions.push(self.state.get_id());
         }
     }
