@@ -261,6 +261,7 @@ impl AccountGate {
             request,
             start_time: now,
             deadline: now + wait + context.get_commit_allowance(),
+            commit_allowance: context.get_commit_allowance(),
             committed_pointer_version: self.committed_pointer_version,
             offer_deadline: offer_wait.map(|wait| now + wait),
             accounts: Default::default(),
@@ -466,7 +467,9 @@ impl AccountGate {
     /// Releases each request that lacks no result, unless an earlier one waits for one of its
     /// accounts and may create it.
     fn recheck_requests(&mut self, context: &mut impl WriterContext, leader: &mut RegionLeader) {
+        let allowance = context.get_claim_allowance();
         for mut parked in std::mem::take(&mut self.parked_requests) {
+            parked.extend_claim_deadline(context.get_time(), allowance);
             if parked.awaits_only_search(context.get_time()) {
                 self.schedule_review(parked.deadline);
                 self.parked_requests.push(parked);

@@ -81,6 +81,10 @@ impl WriterContext for LocalContext<'_> {
         self.context.get_commit_allowance()
     }
 
+    fn get_claim_allowance(&self) -> Duration {
+        self.context.get_claim_allowance()
+    }
+
     fn compute_time_range_ms(&mut self) -> RangeInclusive<u64> {
         self.server.compute_time_range_ms(self.context)
     }

@@ -92,6 +92,11 @@ pub(crate) trait WriterContext {
     /// Returns the time by which slow commits lengthen a timeout.
     fn get_commit_allowance(&self) -> Duration;
 
+    /// Returns the time by which slow commits lengthen the wait for a claim.
+    fn get_claim_allowance(&self) -> Duration {
+        self.get_commit_allowance()
+    }
+
     /// Returns the middle values of the wall clocks of the region's replicas.
     fn compute_time_range_ms(&mut self) -> RangeInclusive<u64>;
 

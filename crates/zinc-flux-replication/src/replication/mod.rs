@@ -385,6 +385,11 @@ impl Replication {
         self.context.disk.sync_meter.get_last_duration()
     }
 
+    /// Returns the duration of this node's sync in flight or of a recent one, whichever is longer.
+    pub fn get_sync_latency(&self) -> Duration {
+        self.context.disk.sync_meter.get_latency(self.context.now)
+    }
+
     /// Returns the write-ahead log, for its statistics.
     pub fn get_wal(&self) -> &Wal {
         &self.context.disk.wal

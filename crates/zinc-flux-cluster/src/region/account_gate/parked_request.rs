@@ -122,6 +122,8 @@ pub(super) struct ParkedRequest {
     pub cost: usize,
     pub start_time: Duration,
     pub deadline: Duration,
+    /// The part of `deadline` that allows for slow commits.
+    pub commit_allowance: Duration,
     /// The pointer version of the committed state at `start_time`.
     pub committed_pointer_version: u64,
     /// Until when the request waits for an offer that it accepts.
@@ -137,6 +139,17 @@ pub(super) struct ParkedRequest {
 }
 
 impl ParkedRequest {
+    /// Extends an expired `deadline` of a pending claim, if the disks have slowed down since `start_time`.
+    pub fn extend_claim_deadline(&mut self, now: Duration, allowance: Duration) {
+        if now >= self.deadline
+            && allowance > self.commit_allowance
+            && matches!(self.search, SearchState::Pending(_))
+            && self.accounts.list_claims().next().is_some()
+        {
+            self.deadline += allowance - std::mem::replace(&mut self.commit_allowance, allowance);
+        }
+    }
+
     /// Returns whether a review at `now` could change nothing.
     pub fn awaits_only_search(&self, now: Duration) -> bool {
         matches!(self.search, SearchState::Pending(_))

@@ -16,8 +16,9 @@ use crate::backoff::compute_backoff;
 use crate::context::{Channel, Context};
 use crate::message::peer::PeerRequest;
 use crate::message::{
-    AnyControlRequest, AnyRegionRequest, AnyRequest, Destination, RegionPeerRequest,
-    RegionResponse, RequestError, RequestId, RequestResult, Response, get_group_id,
+    AnyControlRequest, AnyRegionRequest, AnyRequest, Destination, LocatorRequest,
+    RegionPeerRequest, RegionResponse, RequestError, RequestId, RequestResult, Response,
+    ShardRequest, get_group_id,
 };
 use crate::request::removal::redirect_to_heir;
 use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_transfer_duration};
@@ -49,6 +50,16 @@ fn has_ordered_commands(request: &AnyRequest) -> bool {
         if commands.len() > 1)
 }
 
+fn awaits_claim(request: &AnyRequest) -> bool {
+    match request {
+        AnyRequest::Shard(_, ShardRequest::Claim(_)) => true,
+        AnyRequest::Locator(LocatorRequest::Resolve(_, accounts)) => {
+            accounts.iter().any(|(_, missing)| missing.needs_claim)
+        }
+        _ => false,
+    }
+}
+
 /// Reports an unknown outcome for each command that another copy of the request may still execute.
 pub(crate) fn mask_unstored_errors(result: &mut RequestResult) {
     let Ok(Response::Region(RegionResponse::Commands(results))) = result else {
@@ -66,6 +77,13 @@ impl Context {
     /// Returns the time by which slow disks lengthen each timeout that covers a commit.
     pub(crate) fn get_commit_allowance(&self) -> Duration {
         (self.replication.get_sync_duration() * MAX_COMMIT_SYNC_COUNT).min(MAX_COMMIT_ALLOWANCE)
+    }
+
+    /// Like [`get_commit_allowance`](Self::get_commit_allowance), but the sync in flight counts too. A claim
+    /// that times out leaves an unused grant, and the next claim needs further commits to revoke that.
+    pub(crate) fn get_claim_allowance(&self) -> Duration {
+        let allowance = self.replication.get_sync_latency() * MAX_COMMIT_SYNC_COUNT;
+        allowance.clamp(self.get_commit_allowance(), MAX_COMMIT_ALLOWANCE)
     }
 
     /// Sends a request for the control plane, whose `handle_response` receives the outcome.
@@ -147,7 +165,11 @@ impl Context {
         while let Some(&(time, id)) = self.outbound_requests.timers.first()
             && time <= now
         {
-            let current_allowance = self.get_commit_allowance();
+            let current_allowance = match awaits_claim(&self.outbound_requests.pending[&id].request)
+            {
+                true => self.get_claim_allowance(),
+                false => self.get_commit_allowance(),
+            };
             let pending = (self.outbound_requests.pending.get_mut(&id))
                 .expect("a timer belongs to a pending request");
             // The disks may have slowed down since the request began.
