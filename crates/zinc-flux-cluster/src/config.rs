@@ -85,6 +85,8 @@ pub struct CoreConfig {
     pub min_apply_job_bytes: usize,
     /// The cost of a record's writes from which its leader applies it in such a job too.
     pub min_commit_job_cost: usize,
+    /// After this time the thread of such a job counts as stalled, and the leader applies the records itself.
+    pub commit_job_timeout: Duration,
     /// The most groups in one report, and in one slice of the work that concerns many groups at once.
     pub max_slice_group_count: usize,
     /// Larger data of a snapshot is stored and sent as a blob.
@@ -126,6 +128,7 @@ impl CoreConfig {
             min_state_job_value_count: usize::MAX,
             min_apply_job_bytes: usize::MAX,
             min_commit_job_cost: usize::MAX,
+            commit_job_timeout: Duration::from_millis(100),
             max_slice_group_count: 512,
             max_whole_snapshot_bytes: 1 << 20,
             min_packed_account_bytes: 1 << 20,

@@ -471,7 +471,7 @@ impl Replica {
         self.recall_late_commit_job(context, shared)?;
         self.resume_reads(context);
         let timeout = self.advance_leadership(context, condition, shared)?;
-        self.request_commit_job(context.now.monotonic, shared);
+        self.request_commit_job(context, shared);
         let timeouts = [timeout, self.sweep_time, self.commit_job_deadline];
         Ok(timeouts.into_iter().flatten().min())
     }

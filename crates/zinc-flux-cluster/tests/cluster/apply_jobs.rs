@@ -101,8 +101,11 @@ fn jobs_on_another_thread_race_with_the_node() {
 }
 
 /// Starts two regions that node 0 leads, in which every command needs a commit job. The player has 1 unit.
-fn start_commit_cluster() -> TestCluster {
-    let mut cluster = start_configured_cluster(|config| config.min_commit_job_cost = 1);
+fn start_commit_cluster<const JOB_TIMEOUT_MS: u64>() -> TestCluster {
+    let mut cluster = start_configured_cluster(|config| {
+        config.min_commit_job_cost = 1;
+        config.commit_job_timeout = Duration::from_millis(JOB_TIMEOUT_MS);
+    });
     set_runs_jobs(&mut cluster, true);
     cluster.execute_operation(REGION_0, mine_ore(1));
     cluster.run_for(Duration::from_millis(100));
@@ -139,7 +142,7 @@ fn take_commit_job(cluster: &mut TestCluster) -> BackgroundJob {
 
 #[test]
 fn reply_and_read_wait_for_the_commit_job_of_their_record_and_for_no_later_one() {
-    let mut cluster = start_commit_cluster();
+    let mut cluster = start_commit_cluster::<60_000>();
     let first_id = submit_operation(&mut cluster, mine_ore(2));
     let first_job = take_commit_job(&mut cluster);
     let read_id = submit_request(&mut cluster, RegionRequest::ReadAccount(PLAYER));
@@ -162,8 +165,26 @@ fn reply_and_read_wait_for_the_commit_job_of_their_record_and_for_no_later_one()
 }
 
 #[test]
+fn leader_applies_the_records_of_a_commit_job_after_its_timeout() {
+    for (mut cluster, is_answered) in [
+        (start_commit_cluster::<100>(), true),
+        (start_commit_cluster::<200>(), false),
+    ] {
+        let id = submit_operation(&mut cluster, mine_ore(2));
+        let late_job = take_commit_job(&mut cluster);
+        cluster.run_for(Duration::from_millis(100));
+        assert_eq!(cluster.responses.contains_key(&id), is_answered);
+        finish_job(&mut cluster, 0, late_job);
+        set_runs_jobs(&mut cluster, true);
+        cluster.wait_for_response(id).unwrap();
+        assert_eq!(cluster.read_player_balance(REGION_0), 3);
+        cluster.assert_balanced(0);
+    }
+}
+
+#[test]
 fn parcel_leaves_after_its_commit_job() {
-    let mut cluster = start_commit_cluster();
+    let mut cluster = start_commit_cluster::<60_000>();
     let carry = Operation::Carry {
         account: PLAYER,
         to_region: REGION_1,
@@ -183,7 +204,7 @@ fn parcel_leaves_after_its_commit_job() {
 
 #[test]
 fn requests_that_wait_for_a_commit_job_survive_a_failover() {
-    let mut cluster = start_commit_cluster();
+    let mut cluster = start_commit_cluster::<60_000>();
     let command_id = submit_operation(&mut cluster, mine_ore(2));
     let _job = take_commit_job(&mut cluster);
     let read_id = submit_request(&mut cluster, RegionRequest::ReadAccount(PLAYER));

@@ -5,8 +5,6 @@
 //! A read waits for the records that had committed when it arrived, and for no later one. The replica
 //! advances between two jobs, so neither frames nor reads starve. A record that changes the links is applied alone.
 
-use std::time::Duration;
-
 use super::{OrderedInput, Replica, SharedResources};
 use crate::context::Context;
 use crate::error::FatalError;
@@ -14,9 +12,6 @@ use crate::message::get_group_id;
 use crate::region::backlog::LARGE_RECORD_BYTES;
 use crate::region::commit_queue::CommitQueue;
 use zinc_flux_replication::GroupEvent;
-
-/// A commit job takes a few milliseconds. After this time its thread is stalled, and the leader applies the records.
-const COMMIT_JOB_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replica {
     fn get_commit_queue(&self) -> Option<&CommitQueue> {
@@ -76,7 +71,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Applies and releases the records of a commit job that has exceeded `COMMIT_JOB_TIMEOUT`.
+    /// Applies and releases the records of a commit job that has exceeded `commit_job_timeout`.
     pub(super) fn recall_late_commit_job(
         &mut self,
         context: &mut Context,
@@ -90,11 +85,12 @@ impl Replica {
     }
 
     /// Asks for the next commit job, unless one runs or none is needed.
-    pub(super) fn request_commit_job(&mut self, now: Duration, shared: &mut SharedResources) {
+    pub(super) fn request_commit_job(&mut self, context: &Context, shared: &mut SharedResources) {
         if !self.has_delegated_commits() {
             self.commit_job_deadline = None;
         } else if !self.state.has_loan() && !std::mem::replace(&mut self.awaits_apply_job, true) {
-            self.commit_job_deadline = Some(now + COMMIT_JOB_TIMEOUT);
+            self.commit_job_deadline =
+                Some(context.now.monotonic + context.config.commit_job_timeout);
             shared.commit_job_regions.push(self.state.get_id());
         }
     }
