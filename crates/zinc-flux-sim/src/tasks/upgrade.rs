@@ -161,8 +161,11 @@ fn join_outdated_spare(simulation: &Simulation, index: usize) {
 
 /// Checks the first `node_count` nodes, which were members before the upgrade.
 fn check_outdated_nodes(simulation: &Simulation, node_count: usize) {
-    let is_outdated =
-        |&index: &usize| !simulation.get_cluster().get_nodes()[index].has_run_next_release;
+    // A process with a duplicated identity answers for that member too.
+    let is_outdated = |&id: &usize| {
+        !(simulation.get_cluster().get_nodes().iter())
+            .any(|node| node.context.id.0 as usize == id && node.has_run_next_release)
+    };
     let outdated_nodes = BTreeSet::from_iter((0..node_count).filter(is_outdated));
     let has_missed_member = (simulation
         .get_cluster()
