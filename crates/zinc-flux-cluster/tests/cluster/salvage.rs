@@ -298,14 +298,17 @@ fn abort_resumes_the_world_and_the_nodes_that_missed_it() {
 
 enum SalvageStep {
     FirstRead,
+    FirstFrozenRead,
     Finalization,
 }
+
+type Interference = Box<dyn FnOnce(&mut TestCluster)>;
 
 /// Runs `action` once, just before the requests of `step`.
 struct InterferingNetwork<'a> {
     cluster: &'a mut TestCluster,
     step: SalvageStep,
-    action: Option<fn(&mut TestCluster)>,
+    action: Option<Interference>,
     has_read_logs: bool,
 }
 
@@ -317,6 +320,7 @@ impl SalvageNetwork for InterferingNetwork<'_> {
         let is_read = requests.iter().any(|(_, request)| request.is_bulk_read());
         let is_due = match self.step {
             SalvageStep::FirstRead => is_read,
+            SalvageStep::FirstFrozenRead => is_read && self.cluster.is_frozen(0),
             SalvageStep::Finalization => !is_read && self.has_read_logs,
         };
         if let Some(action) = self.action.take_if(|_| is_due) {
@@ -334,12 +338,12 @@ impl SalvageNetwork for InterferingNetwork<'_> {
 fn begin_interfered_salvage(
     cluster: &mut TestCluster,
     step: SalvageStep,
-    action: fn(&mut TestCluster),
+    action: impl FnOnce(&mut TestCluster) + 'static,
 ) -> Salvage<InterferingNetwork<'_>> {
     let network = InterferingNetwork {
         cluster,
         step,
-        action: Some(action),
+        action: Some(Box::new(action)),
         has_read_logs: false,
     };
     run_to_completion(Salvage::begin(network, &[0, 1, 2].map(NodeId))).unwrap()
@@ -375,6 +379,41 @@ fn output_is_withheld_unless_every_read_node_confirms_the_final_freeze() {
     );
     (0..2).for_each(|node| cluster.start_node(node));
     TestCluster::restore_salvage(&cluster.salvage_world(true).unwrap());
+}
+
+#[test]
+fn node_that_restarts_on_an_old_disk_after_the_freeze_costs_no_commit() {
+    for node in 0..3 {
+        let mut cluster = TestCluster::with_world(3, 2, 60.0);
+        cluster.execute_operation(REGION_0, mine_ore(2));
+        cluster.run_for(Duration::from_secs(1));
+        let old_image = cluster.nodes[node as usize].disk.capture_image();
+        cluster.execute_operation(REGION_0, mine_ore(3));
+        cluster.run_for(Duration::from_secs(1));
+        let roll_back_disk = move |cluster: &mut TestCluster| {
+            cluster.kill_process(node);
+            cluster.nodes[node as usize].disk = SimulatedFileSystem::from_image(old_image);
+            cluster.start_node(node);
+            cluster.run_for(Duration::from_secs(1));
+        };
+        let mut salvage =
+            begin_interfered_salvage(&mut cluster, SalvageStep::FirstFrozenRead, roll_back_disk);
+        let world = run_to_completion(salvage.run_to_end(1, true)).unwrap();
+        let (_, account) = TestCluster::restore_salvage(&world)
+            .find_account(PLAYER)
+            .unwrap();
+        assert_eq!(
+            account.get_balance(ORE),
+            5,
+            "node {node}: {:?}",
+            world.report
+        );
+        assert!(
+            !world.report.may_lose_data(),
+            "node {node}: {:?}",
+            world.report
+        );
+    }
 }
 
 #[test]

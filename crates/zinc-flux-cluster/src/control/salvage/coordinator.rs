@@ -11,10 +11,10 @@ use std::time::Duration;
 use zinc_flux_blob::{Blob, BlobReference};
 use zinc_flux_ledger::salvage::{Adjustment, AdjustmentCause, ReconcileLogsError, RegionLog};
 use zinc_flux_ledger::{RegionId, WorldId};
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::message::{NodeSurvey, OmittedData, RequestKind, ResponseKind};
-use super::plan::{ChosenLogs, ReplicaDamage, RiskCause, choose_logs, list_risks};
+use super::plan::{ChosenLog, ChosenLogs, ReplicaDamage, RiskCause, choose_logs, list_risks};
 use super::world::build_world;
 use super::{
     DirectorySummary, Freeze, SalvageReport, SalvageRequest, SalvageResponse, SalvagedWorld,
@@ -336,7 +336,7 @@ impl<N: SalvageNetwork> Salvage<N> {
         let results = requests.into_iter().zip(results);
         let contents = results.map(|((node, request), result)| {
             let handle_refusal = |cause| {
-                let is_deleted = matches!(request, RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group) if
+                let is_deleted = matches!(request, RequestKind::ReadLog(group, _) | RequestKind::ReadDamagedLog(group, _) if
                     (self.surveys.get(&node)).is_some_and(|survey| !survey.replicas.contains_key(&group)));
                 if !is_deleted {
                     self.mark_unread(node, cause);
@@ -436,6 +436,11 @@ impl<N: SalvageNetwork> Salvage<N> {
         }
     }
 
+    /// Returns the entry that a read of `log` must reach. Before the freeze, a new leader may truncate it.
+    fn get_min_log_id(&self, log: &ChosenLog) -> LogId {
+        self.freeze.map_or_else(LogId::default, |_| log.last_log_id)
+    }
+
     /// Returns the chosen logs, and the directory's most recent contents on any node.
     async fn read_directory(&mut self) -> Result<(ChosenLogs, DirectorySummary), SalvageError> {
         // Each repetition follows the loss of a node or the deletion of a replica.
@@ -459,7 +464,12 @@ impl<N: SalvageNetwork> Salvage<N> {
             let log = logs.get(&GroupId::DIRECTORY);
             let view = view.filter(|_| log.is_none_or(|log| log.risk.is_some()));
             let requests = (log
-                .map(|log| (log.node, RequestKind::ReadLog(GroupId::DIRECTORY)))
+                .map(|log| {
+                    (
+                        log.node,
+                        RequestKind::ReadLog(GroupId::DIRECTORY, self.get_min_log_id(log)),
+                    )
+                })
                 .into_iter())
             .chain(view.map(|(_, node)| (node, RequestKind::ReadView)));
             let convert = |response| match response {
@@ -591,8 +601,11 @@ impl<N: SalvageNetwork> Salvage<N> {
             }));
             let requests = groups.iter().map(|&(&id, log)| {
                 match self.damaged_replicas.contains_key(&(log.node, id)) {
-                    true => (log.node, RequestKind::ReadDamagedLog(id)),
-                    false => (log.node, RequestKind::ReadLog(id)),
+                    true => (
+                        log.node,
+                        RequestKind::ReadDamagedLog(id, self.get_min_log_id(log)),
+                    ),
+                    false => (log.node, RequestKind::ReadLog(id, self.get_min_log_id(log))),
                 }
             });
             let convert = |response| match response {

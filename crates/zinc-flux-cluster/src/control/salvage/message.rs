@@ -28,14 +28,15 @@ pub(super) enum RequestKind {
     Survey(Option<Freeze>),
     /// Returns `Directory`, from the node's cached view.
     ReadView,
-    /// Returns `Directory` or `Region`, from the whole log of the node's replica.
-    ReadLog(GroupId),
+    /// Returns `Directory` or `Region`, from the whole log of the node's replica. Refuses a log that ends
+    /// before the `LogId`, as after a restart on an old disk.
+    ReadLog(GroupId, LogId),
     /// Returns `Blobs`: those from the first index to the second, exclusive, of the group's last `ReadLog`.
     ReadBlobs(GroupId, u32, u32),
     /// Returns `Blobs`, with this one from the node's store.
     FindBlob(BlobReference),
     /// Like `ReadLog`, for a region, without what the node cannot read from its blobs.
-    ReadDamagedLog(GroupId),
+    ReadDamagedLog(GroupId, LogId),
     /// Returns `Accounts`: up to [`REGISTRY_PAGE_LENGTH`] entries of the node's replica of a shard, from this ID on.
     ReadRegistry(GroupId, AccountId),
 }

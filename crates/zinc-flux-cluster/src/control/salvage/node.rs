@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_blob::{Blob, BlobError, Snapshot};
 use zinc_flux_ledger::salvage::RegionLog;
 use zinc_flux_ledger::{RegionId, RegionPhase, RegionState};
-use zinc_flux_replication::{GroupId, RejoinStatus};
+use zinc_flux_replication::{GroupId, LogId, RejoinStatus};
 use zinc_flux_storage::BlobStore;
 
 use super::blobs::BlobTable;
@@ -52,12 +52,12 @@ fn complete_response(
 ) -> ResponseKind {
     match (request, response, state) {
         (
-            RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group),
+            RequestKind::ReadLog(group, _) | RequestKind::ReadDamagedLog(group, _),
             ResponseKind::Region(mut log, ..),
             Some(state),
         ) => {
             let result = match request {
-                RequestKind::ReadDamagedLog(_) => encode_damaged_state(state),
+                RequestKind::ReadDamagedLog(..) => encode_damaged_state(state),
                 _ => (state.encode_with_blobs()).map(|snapshot| (snapshot, OmittedData::default())),
             };
             let Ok((snapshot, omitted_data)) = result else {
@@ -104,9 +104,10 @@ impl NodeCore {
             RequestKind::ReadView => {
                 ResponseKind::Directory(DirectorySummary::from_view(self.get_cluster_view()).into())
             }
-            RequestKind::ReadLog(group) | RequestKind::ReadDamagedLog(group) => {
+            RequestKind::ReadLog(group, min_log_id)
+            | RequestKind::ReadDamagedLog(group, min_log_id) => {
                 self.process(now);
-                self.read_log(group, &mut state)
+                self.read_log(group, min_log_id, &mut state)
                     .unwrap_or_else(ResponseKind::Refusal)
             }
             RequestKind::ReadRegistry(group, first_account) => {
@@ -150,11 +151,18 @@ impl NodeCore {
     fn read_log(
         &self,
         group: GroupId,
+        min_log_id: LogId,
         captured_state: &mut Option<RegionState>,
     ) -> Result<ResponseKind, String> {
         let replication = &self.context.replication;
         let describe_absence = || format!("the node has no replica of group {group}");
         let status = (replication.get_group_status(group)).ok_or_else(describe_absence)?;
+        if status.last_log_id < min_log_id {
+            return Err(format!(
+                "its log of group {group} has lost entries during the salvage: it ends at {:?}, before {min_log_id:?}",
+                status.last_log_id
+            ));
+        }
         if group == GroupId::DIRECTORY {
             let entries = replication.iter_undelivered_entries(group);
             let summary = (self.control.directory).build_summary(entries, status.last_log_id);
