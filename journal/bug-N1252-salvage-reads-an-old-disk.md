@@ -1,9 +1,9 @@
 # N1252: A salvage reads a log that is older than its survey
 
-**Found by** the simulator: seed 2008036 at `92d4dde6` reports an adjustment of a link, but no risk.
+**Found by** the simulator: seeds 2008036 and 2019027 at `92d4dde6` report adjustments, but no risk. Both pass with the fix.
 
-**Cause.** A salvage chooses each group's log from the surveys that confirm the freeze, and reads it later. In this seed it waited 3.5 s for a stalled disk, and meanwhile a surveyed node restarted on an
-old disk. Nothing compared the log that was read with the surveyed one. The finalization looks only for later entries, so it passed too.
+**Cause.** A salvage chooses each group's log from the surveys that confirm the freeze, and reads it later. In the first seed it waited 3.5 s for a stalled disk, and meanwhile a surveyed node restarted on an
+old disk. In the second, that disk was corrupt. Nothing compared the log that was read with the surveyed one. The finalization looks only for later entries, so it passed too.
 
 **Consequence.** The salvaged world lacked acknowledged commands that two other nodes had. If the region's links showed the loss, the salvage needed `--accept-data-loss`. Otherwise it went unreported.
 
