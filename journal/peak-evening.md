@@ -159,3 +159,4 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
     Two thirds of the machines must carry the load, so that takes 84 of six cores, and 16 for the players.
 15. On those machines, does it survive real power losses, which drop unsynced writes, and a real loss of a zone, in which the machines stop answering at the network level?
 16. What breaks first when the commands, the transfers or the accounts are raised?
+17. What does the final code do in the whole workload, beside `latency_floor`? Run R left two units in escrow, and its checker skipped the accounts: where are such units, and do the accounts pass?
