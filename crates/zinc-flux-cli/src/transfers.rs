@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use zinc_flux_blob::{BlobError, ManifestError, Snapshot};
+use zinc_flux_blob::{BlobError, Manifest, ManifestError, Snapshot};
 use zinc_flux_client::{Client, ClientError};
 
 use crate::blob_file::BlobFile;
@@ -142,16 +142,23 @@ impl TransferGroup {
                     .context(explain_incomplete_cut(client, region).await)),
             }
         };
-        let first_part = download_part(0, Some(PART_BYTES)).await?;
+        let mut first_part = download_part(0, Some(PART_BYTES)).await?;
         if first_part.len() != PART_BYTES {
             return Ok(Snapshot::unpack(first_part)?);
-        } else if !Snapshot::has_packed_blobs(&first_part) {
-            // Only one response is certain to come from one replica, unless hashes tie the parts together.
+        }
+        // Only one response is certain to come from one replica. Hashes tie the blobs to the manifest.
+        let Some(manifest_bytes) = Manifest::measure_encoding(&first_part) else {
             return Ok(Snapshot::unpack(download_part(0, None).await?)?);
+        };
+        if manifest_bytes > PART_BYTES as u64 {
+            first_part = download_part(0, Some(manifest_bytes as usize)).await?;
+            if Manifest::measure_encoding(&first_part) != Some(first_part.len() as u64) {
+                return Err(ManifestError::Malformed.into());
+            }
         }
         let file = BlobFile::create_temporary(directory)?;
         file.append_bytes(&first_part)?;
-        let mut parts = stream::iter((PART_BYTES..).step_by(PART_BYTES))
+        let mut parts = stream::iter((first_part.len()..).step_by(PART_BYTES))
             .map(|offset| download_part(offset, Some(PART_BYTES)))
             .buffered(CONCURRENT_PART_COUNT);
         while let Some(part) = parts.try_next().await? {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zinc_flux_blob::BlobId;
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
@@ -104,13 +105,15 @@ pub enum RegionRequest {
         /// The epoch of the cut.
         epoch: u64,
     },
-    /// Returns `Snapshot`: up to [`MAX_SNAPSHOT_PART_BYTES`] of the result of `ReadCutSnapshot`.
+    /// Returns `SnapshotPart`: up to [`MAX_SNAPSHOT_PART_BYTES`] of the result of `ReadCutSnapshot`.
     /// Unlike a whole snapshot, a part does not delay the packets behind it.
     ReadCutSnapshotPart {
         /// The epoch of the cut.
         epoch: u64,
         /// The index of the first byte.
         offset: usize,
+        /// The digest of an earlier part. Replicas encode a cut differently, so only one with it answers.
+        digest: Option<BlobId>,
     },
     /// Executes `SetTickRate`, `SetWakeRates` or `ResumeTicks` at most once per key, which a retry repeats.
     /// The key is retained like that of a command.
@@ -220,10 +223,18 @@ impl AnyRegionRequest {
     pub(crate) fn get_snapshot_range(&self) -> Option<(u64, Range<usize>)> {
         match *self {
             Self::Public(RegionRequest::ReadCutSnapshot { epoch }) => Some((epoch, 0..usize::MAX)),
-            Self::Public(RegionRequest::ReadCutSnapshotPart { epoch, offset }) => Some((
+            Self::Public(RegionRequest::ReadCutSnapshotPart { epoch, offset, .. }) => Some((
                 epoch,
                 offset..offset.saturating_add(MAX_SNAPSHOT_PART_BYTES),
             )),
+            _ => None,
+        }
+    }
+
+    /// Returns the digest that the snapshot must have for this read.
+    pub(crate) fn get_snapshot_digest(&self) -> Option<BlobId> {
+        match *self {
+            Self::Public(RegionRequest::ReadCutSnapshotPart { digest, .. }) => digest,
             _ => None,
         }
     }
@@ -379,6 +390,8 @@ pub enum RegionResponse {
     /// The blocks of cells that a mirror lacks.
     #[doc(hidden)]
     CellBlocks(Box<CellBlocks>),
+    /// A part of one replica's `Snapshot`, and the digest of the whole.
+    SnapshotPart(Bytes, BlobId),
 }
 
 /// The committed values of consecutive cells.

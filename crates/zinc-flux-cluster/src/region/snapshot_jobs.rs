@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use zinc_flux_blob::BlobError;
+use zinc_flux_blob::{BlobError, BlobId};
 use zinc_flux_ledger::{LazySnapshot, RegionId};
 use zinc_flux_replication::SnapshotRequest;
 
@@ -20,8 +20,8 @@ pub(super) enum SnapshotUse {
     Replication(SnapshotRequest),
     /// The cut of a large region, which would otherwise make the next checkpoint copy every column.
     Retention,
-    /// A read of these bytes of a cut.
-    Read(ReplyTo, Range<usize>),
+    /// A read of these bytes of a cut, which may require a digest.
+    Read(ReplyTo, Range<usize>, Option<BlobId>),
     /// A remote host that is to take the lease of the region.
     Host(RegionId, PackedSnapshot),
 }
@@ -34,8 +34,27 @@ pub(super) struct SnapshotJob {
     snapshot_use: SnapshotUse,
     /// The region and the epoch of a cut.
     origin: (RegionId, u64),
-    /// The result of a read.
-    part: Option<Result<Bytes, BlobError>>,
+    /// The result of [`read_part`].
+    part: Option<Result<Option<Box<RegionResponse>>, BlobError>>,
+}
+
+/// Returns `None` if `snapshot` has another digest than `expected_digest`.
+fn read_part(
+    snapshot: &LazySnapshot,
+    range: Range<usize>,
+    expected_digest: Option<BlobId>,
+) -> Result<Option<Box<RegionResponse>>, BlobError> {
+    let read_bytes = || (snapshot.encode_with_blobs()?).read_packed_range(range.clone());
+    if range == (0..usize::MAX) {
+        return Ok(Some(RegionResponse::Snapshot(read_bytes()?).into()));
+    }
+    let digest = snapshot.compute_digest()?;
+    if expected_digest.is_some_and(|expected| expected != digest) {
+        return Ok(None);
+    }
+    Ok(Some(
+        RegionResponse::SnapshotPart(read_bytes()?, digest).into(),
+    ))
 }
 
 impl SnapshotJob {
@@ -47,8 +66,8 @@ impl SnapshotJob {
     /// Does the job's work, unless it is done. It needs no lock.
     pub fn encode(&mut self) {
         let result = self.snapshot.encode_with_blobs();
-        if let (SnapshotUse::Read(_, range), None) = (&self.snapshot_use, &self.part) {
-            self.part = Some(result.and_then(|snapshot| snapshot.read_packed_range(range.clone())));
+        if let (SnapshotUse::Read(_, range, digest), None) = (&self.snapshot_use, &self.part) {
+            self.part = Some(read_part(&self.snapshot, range.clone(), *digest));
         } else if let SnapshotUse::Host(_, packed) = &self.snapshot_use {
             packed.get_or_init(|| result.and_then(|snapshot| snapshot.pack()).ok());
         }
@@ -65,13 +84,15 @@ impl SnapshotJob {
                     context.replication.abandon_snapshot(request);
                 }
             },
-            (SnapshotUse::Read(reply_to, ..), Some(Ok(part))) => {
-                context.respond(
-                    reply_to,
-                    Ok(Response::Region(RegionResponse::Snapshot(part))),
-                );
+            (SnapshotUse::Read(reply_to, ..), Some(Ok(Some(response)))) => {
+                context.respond(reply_to, Ok(Response::Region(*response)));
             }
-            (SnapshotUse::Read(reply_to, _), Some(Err(error))) => {
+            (SnapshotUse::Read(reply_to, ..), Some(Ok(None))) => {
+                let (region, epoch) = self.origin;
+                context.send_former_nodes(reply_to, region);
+                context.respond(reply_to, Err(RequestError::CutEvicted { region, epoch }));
+            }
+            (SnapshotUse::Read(reply_to, ..), Some(Err(error))) => {
                 let (region, epoch) = self.origin;
                 tracing::error!(region = region.0, epoch, %error, "cannot read the snapshot of a cut");
                 context

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{
-    CoreConfig, NodeId, Read, ReadResult, RegionRequest, RegionResponse, Request,
+    CoreConfig, NodeId, Read, ReadResult, RegionRequest, RegionResponse, Request, RequestError,
+    Response,
 };
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{
@@ -355,4 +356,44 @@ fn job_loads_the_state_to_which_an_expired_offer_returns() {
     check_load_by_job(&mut cluster, leader);
     let account = read_account(&mut cluster, REGION_0, 5);
     assert_eq!(account.state["map"].value, build_entry(5, "map").value);
+}
+
+#[test]
+fn parts_of_a_cut_come_from_one_encoding_although_the_leader_changes() {
+    // Only node 0 packs the written accounts before the cut.
+    let mut cluster = start_cluster(|config| {
+        if config.node_id == NodeId(0) {
+            config.tuning.account_cache_bytes = 400_000;
+        }
+    });
+    for account in (0..ACCOUNT_COUNT).step_by(3) {
+        cluster.execute_operation(REGION_0, build_put(account, "written"));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let read_part = |cluster: &mut TestCluster, digest| {
+        let request = RegionRequest::ReadCutSnapshotPart {
+            epoch,
+            offset: 0,
+            digest,
+        };
+        match cluster.execute_request(2, Request::Region(REGION_0, request))? {
+            Response::Region(RegionResponse::SnapshotPart(part, digest)) => Ok((part, digest)),
+            response => panic!("unexpected {response:?}"),
+        }
+    };
+    let first_part = read_part(&mut cluster, None).unwrap();
+
+    let (region, nodes) = (REGION_0, vec![NodeId(1)]);
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    assert!(
+        read_part(&mut cluster, None).unwrap().0 != first_part.0,
+        "the encodings are equal"
+    );
+    assert!(read_part(&mut cluster, Some(first_part.1)).unwrap() == first_part);
+
+    cluster.kill_node(0);
+    let result: Result<_, RequestError> = read_part(&mut cluster, Some(first_part.1));
+    assert!(matches!(result, Err(RequestError::CutEvicted { .. })));
 }

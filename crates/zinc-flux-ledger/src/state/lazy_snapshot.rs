@@ -4,9 +4,9 @@
 //! next writes it. Later records therefore never change the result.
 
 use std::fmt;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use zinc_flux_blob::{BlobError, Snapshot};
+use zinc_flux_blob::{BlobError, BlobId, Snapshot};
 
 type Encoder = Box<dyn FnOnce() -> Result<Snapshot, BlobError> + Send>;
 
@@ -15,6 +15,7 @@ type Encoder = Box<dyn FnOnce() -> Result<Snapshot, BlobError> + Send>;
 #[derive(Clone)]
 pub struct LazySnapshot {
     result: Arc<LazyLock<Result<Snapshot, BlobError>, Encoder>>,
+    digest: Arc<OnceLock<BlobId>>,
     estimated_bytes: usize,
 }
 
@@ -22,6 +23,7 @@ impl LazySnapshot {
     pub(super) fn new(estimated_bytes: usize, encoder: Encoder) -> Self {
         Self {
             result: Arc::new(LazyLock::new(encoder)),
+            digest: Arc::default(),
             estimated_bytes,
         }
     }
@@ -29,6 +31,12 @@ impl LazySnapshot {
     /// Returns the snapshot. The first call encodes it, and concurrent ones wait for that.
     pub fn encode_with_blobs(&self) -> Result<&Snapshot, BlobError> {
         (**self.result).as_ref().map_err(BlobError::clone)
+    }
+
+    /// Returns a hash that identifies the packed form, which differs between replicas. It encodes the snapshot.
+    pub fn compute_digest(&self) -> Result<BlobId, BlobError> {
+        let snapshot = self.encode_with_blobs()?;
+        Ok(*(self.digest).get_or_init(|| BlobId::from_contents(&snapshot.to_manifest().encode())))
     }
 
     /// Returns the approximate size, blobs included, without encoding anything.

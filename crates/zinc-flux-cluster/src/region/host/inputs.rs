@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use zinc_flux_blob::BlobId;
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::{GroupEvent, LogId};
 
@@ -255,7 +256,8 @@ impl RegionHost {
             }
         }
         if let Some((epoch, range)) = request.get_snapshot_range() {
-            if self.start_cut_read(context, reply_to, (region, epoch), range) {
+            let digest = request.get_snapshot_digest();
+            if self.start_cut_read(context, reply_to, (region, epoch), range, digest) {
                 return Ok(());
             }
             context.send_former_nodes(reply_to, region);
@@ -274,6 +276,7 @@ impl RegionHost {
         reply_to: ReplyTo,
         (region, epoch): (RegionId, u64),
         range: Range<usize>,
+        digest: Option<BlobId>,
     ) -> bool {
         let mut state = (self.replicas.get_mut(region)).map(|replica| &mut *replica.state);
         let retention = &mut self.shared.cut_retention;
@@ -287,7 +290,7 @@ impl RegionHost {
         if let Some(state) = &mut state {
             state.record_cut_read(epoch);
         }
-        let read = SnapshotUse::Read(reply_to, range);
+        let read = SnapshotUse::Read(reply_to, range, digest);
         (self.shared.snapshot_jobs).start_cut_job(context, snapshot, read, (region, epoch));
         true
     }

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use zinc_flux_api::{
     Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
 };
-use zinc_flux_blob::{Manifest, split_into_chunks};
+use zinc_flux_blob::{BlobId, Manifest, split_into_chunks};
 use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
@@ -103,7 +103,8 @@ pub struct SnapshotQuery {
     max_bytes: Option<usize>,
 }
 
-/// Returns the region's encoded state at a recent audit with `retains_state`.
+/// Returns the region's encoded state at a recent audit with `retains_state`. One response has one
+/// replica's encoding. Two may differ, so fetch the manifest in one, and verify the blobs by their hashes.
 #[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}/snapshot", params(SnapshotQuery),
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn read_cut_snapshot(
@@ -113,7 +114,8 @@ pub async fn read_cut_snapshot(
 ) -> ApiResult<impl IntoResponse> {
     let start = query.offset.unwrap_or(0);
     let end = start.saturating_add(query.max_bytes.unwrap_or(usize::MAX));
-    let first_part = read_snapshot_part(&session, region, epoch, start..end).await?;
+    let (first_part, digest) =
+        read_snapshot_part(&session, region, epoch, start..end, None).await?;
     let body = if first_part.len() < MAX_SNAPSHOT_PART_BYTES {
         Body::from(first_part)
     } else {
@@ -124,8 +126,9 @@ pub async fn read_cut_snapshot(
                 if offset == end {
                     return Ok(None);
                 }
-                let part = read_snapshot_part(&session, region, epoch, offset..end).await;
-                let part = part.map_err(|error| io::Error::other(error.0))?;
+                let part =
+                    read_snapshot_part(&session, region, epoch, offset..end, Some(digest)).await;
+                let (part, _) = part.map_err(|error| io::Error::other(error.0))?;
                 let state = (session, permit, offset + part.len());
                 io::Result::Ok((!part.is_empty()).then_some((part, state)))
             },
@@ -143,7 +146,8 @@ pub async fn list_cut_chunks(
     Extension(session): Extension<Session>,
     Path((region, epoch)): Path<(u32, u64)>,
 ) -> ApiResult<impl IntoResponse> {
-    let mut part = read_snapshot_part(&session, region, epoch, 0..usize::MAX).await?;
+    let (mut part, digest) =
+        read_snapshot_part(&session, region, epoch, 0..usize::MAX, None).await?;
     let end =
         Manifest::measure_encoding(&part).map_or(usize::MAX, |size_bytes| size_bytes as usize);
     let _permit = (part.len() >= MAX_SNAPSHOT_PART_BYTES)
@@ -159,7 +163,7 @@ pub async fn list_cut_chunks(
         if is_last {
             return Ok(([(CONTENT_TYPE, "application/octet-stream")], buffers.0));
         }
-        part = read_snapshot_part(&session, region, epoch, offset..end).await?;
+        (part, _) = read_snapshot_part(&session, region, epoch, offset..end, Some(digest)).await?;
     }
 }
 
@@ -181,20 +185,22 @@ fn append_chunks(
     (output, input)
 }
 
-/// Returns the first bytes of `range`.
+/// Returns the first bytes of `range`, and the digest that ties further parts to them.
 async fn read_snapshot_part(
     session: &Session,
     region: u32,
     epoch: u64,
     range: std::ops::Range<usize>,
-) -> ApiResult<Bytes> {
+    digest: Option<BlobId>,
+) -> ApiResult<(Bytes, BlobId)> {
     let request = RegionRequest::ReadCutSnapshotPart {
         epoch,
         offset: range.start,
+        digest,
     };
     let response = session.call_region_bulk(region, request).await?;
-    expect_response!(RegionResponse::Snapshot(part) = response);
-    Ok(part.slice(..part.len().min(range.len())))
+    expect_response!(RegionResponse::SnapshotPart(part, digest) = response);
+    Ok((part.slice(..part.len().min(range.len())), digest))
 }
 
 pub(super) fn encode_audit(record: &AuditRecord) -> Audit {
