@@ -2,7 +2,7 @@
 
 ## The problem
 
-At full size, a saturated cluster [ran half of its ticks and shed too little](peak-evening.md#what-stands-in-the-way) (N980). `overload_spread.toml` is a twentieth of that
+At full size, a saturated cluster [ran half of its ticks and shed too little](peak-evening.md#what-stood-in-the-way) (N980). `overload_spread.toml` is a twentieth of that
 workload: 48 nodes and 15,000 commands/s, with 60,000 for 5 s. With the nodes confined to two cores and the players on others, the earlier build ran 48 and 62% of its ticks in two runs,
 had 20 and 1 failovers, paused borders for up to 9 s, and answered after a median of 12 and 6 s. The ticks alone take about 1.3 cores.
 

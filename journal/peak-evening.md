@@ -132,7 +132,7 @@ I first kept slow regions without commands on slow machines, since they were nin
 | Waiting for a CPU | 23.7% | 53.7% |
 | Asleep | 40.8% | 0% |
 
-The limit is the `latency_floor` probe. The last machines had more work: two of the three worst executed 11,500 and 14,800 commands/s against a mean of 5,700,
+The limit is the benchmark's estimate from host 0. The last machines had more work: two of the three worst executed 11,500 and 14,800 commands/s against a mean of 5,700,
 and the busiest node used a whole core. About 25,000 commands/s were shed throughout; the report does not say where. The third machine had syncs of 11 ms.
 
 | Fault | Result |
@@ -140,7 +140,7 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
 | Burst | The median command took 1.1 s, and 75 ms again 20 s later |
 | Zone loss | Regions resumed after a median of 208 ms, and at most 8.7 s. Three replicas after 97 s. 160,000 to 220,000 commands/s for the remaining 90 s |
 
-### What stands in the way
+### What stood in the way
 
 1. **A payment to an offline account is three request and response pairs over up to three hops:** the shard, the region's trace, and the delivery. At 52,000 per second they are
    about three quarters of a million relayed messages, and the kernel takes 58% of all CPU. Omitting the trace, or sending the delivery through the shard, would remove a third or more.
@@ -160,3 +160,69 @@ and the busiest node used a whole core. About 25,000 commands/s were shed throug
 15. On those machines, does it survive real power losses, which drop unsynced writes, and a real loss of a zone, in which the machines stop answering at the network level?
 16. What breaks first when the commands, the transfers or the accounts are raised?
 17. What does the final code do in the whole workload, beside `latency_floor`? Run R left two units in escrow, and its checker skipped the accounts: where are such units, and do the accounts pass?
+
+### Runs
+
+Each row is one run on virtual machines with tunneled networks. Their speed varied between clusters, and within one: the median machine of run L had 7% CPU steal, and the worst 68%.
+The changes between rows were not measured one by one at this size. [Payments](world-wide-commands.md), [costs](measured-costs.md) and the [work limit](cpu-shortage.md) have smaller runs.
+
+| Run | Machines | Build and load | Result |
+|---|---|---|---|
+| I | 48 | F's build, 35+30 s without faults | **The first export that finished**: 2.1 million accounts passed. Only the crowded region shed, 14,000 commands/s. Elsewhere the p99 was 594 ms |
+| J | 48 | Payments without a trace, direct connections, measured costs, shared view pages, the work limit; 45+135 s with all faults | Before the faults, 99.6% of the ticks and 566,000 packets/s instead of 914,000. **It collapsed** from the burst on: over 1% of the lost leaders' regions paused for 80 s |
+| K | 84 | Also budgets for redials and detours, commit jobs and the client's write pacing; the same schedule | Passed. The worst minute's p99 was 1.7 s, from the burst, and the longest pause 0.8 s |
+| S | 84 | 2, 3 and 5 times the commands, for 25 to 30 s each | Passed; see below. A leader under 30% steal shed 97% of the crowded region's commands (N1320) |
+| T | 84 | Six times the transfers, and states of 16 bytes | 195 million/s on 135 cores, at a p99 of 53 ms. Nothing broke |
+| A | 84 | 50 million accounts with states of 16 bytes | A p99 of 53 ms on 87 cores. Nothing broke |
+| R | 84 | Three real power losses and a real zone loss, without the burst | A p99 of 100 ms and pauses up to 606 ms. **Two units stayed in escrow** for 30 s (N1360), and the checker skipped the accounts |
+| **L** | 84 | `92d4dde6`, the whole workload | Passed, with 7.4 million accounts. Two of its three exports failed with [N1301](bug-N1301-snapshot-mixes-replicas.md) |
+| **M** | 84 | `2f3dbb8d`, with R's real faults and a drain of 45 s instead of 30 | Passed, with 4.3 million accounts. A p99 of 96 ms, and pauses up to 814 ms. Neither R nor M had three replicas everywhere when the drain ended, 60 s after the loss |
+
+**J's limit was the packet rate, and not the CPU.** One thread carried each machine's packets, at most 11,000 to 18,000 inbound per second. It was 65% busy before the burst, and 75 to 99% after the zone's loss.
+A machine at that limit had round trips above the 400 ms in which a connection had to open, and its peers redialed and searched for detours. Both are bounded now, and connections get 3 s.
+**The 48 machines were not tried again,** so K's gain is partly that of more machines.
+
+I first blamed a credit or a window for the crowded region's shedding in run I. The players' four hosts were probably at their own packet limit, as they were in J.
+In run I, every node also cloned its whole view for each of ten moves per second, under its lock. With shared pages, the worst node's holds over 2 ms fell from 14% to 6%, beside the other changes.
+
+### Run L, before its faults
+
+| Phase, ms | Limit, typical / p99 | Typical | Slowest 1% from | Half of the machines | 90% | Last | Long tail |
+|---|---|---|---|---|---|---|---|
+| Wait for the tick to begin | | 1.0 | 9.0 | 0.9 | 1.4 | 2.5 | 1.0 |
+| Compute, replicate and sync | | 6.1 | 40.7 | 6.0 | 8.0 | 28.2 | 20.1 |
+| Send to the neighbor | | 0.9 | 17.2 | 0.8 | 1.6 | 2.0 | 0.4 |
+| Whole tick | 4.0 / 18.2 | 8.5 | 76.3 | 8.4 | 11.4 | 49.9 | 38.5 |
+| Command | 4.0 / 18.2 | 19.5 | 195 | 16.6 | 25.7 | 94.7 | 69.0 |
+
+The limit is `latency_floor` on the same machines, just before the run. The limits in the earlier series' tables are the benchmark's own estimate from host 0's disk and loopback, which omits the network.
+
+| Thread time per second of a leader | First 90% by CPU | Last 10% |
+|---|---|---|
+| Computing, with TLS | 6.9% | 32.4% |
+| In the kernel | 3.1% | 10.3% |
+| On disk | 15.1% | 26.0% |
+| Waiting for a CPU | 11.1% | 27.2% |
+| Asleep | 63.7% | 4.1% |
+
+The last machines were slower ones. Three sent 2.4% of the ticks and 57% of the slowest, with syncs and CPU waits of 1.4 to 2.7 times the mean, and less work than it.
+There were 83 failovers in those 55 s. On R's quieter machines the same window had none, a border p99 of 15.7 ms and a command p99 of 42 ms.
+The crowded region had over two thirds of the late commands.
+
+### Raising the commands
+
+| Offered, per s | Completed | Command p99 outside the crowded region, median second | What breaks |
+|---|---|---|---|
+| 600,000 | 520,000 | 87-123 ms | The crowded region sheds |
+| 900,000 | 757,000 | 184-234 ms | The same. There were 34 failovers in 25 s, and 98.8% of the ticks were on time |
+| 1,500,000 | 1,040,000-1,180,000 | Infinite after 5 s | Other regions shed too. Pauses reached 2.1 s |
+
+Outside the crowded region, latency was normal 10 s after the last step, when the clients' backlog had drained.
+
+### What stands in the way
+
+1. **The burst saturates the hottest leaders.** Four times the load is 190,000 commands/s for the crowded region, and about 50,000 for each of the next three. A move costs a leader under 1 µs, but this mix 6 to 13,
+   and [its profile is flat](world-wide-commands.md). Those regions queue for up to 5 s, which is far more than 1% of a minute's commands. Flat transfers, offers and carries would help, as would splitting such a region.
+2. **Slow machines are evacuated at ten regions per second,** and stay relays, followers and receivers of payments meanwhile. With many of them, that backlog never ends.
+3. **After a zone's loss the survivors carry half as much again, and the repairs.** Slow ones then take seconds to elect leaders: the p99 of L's pauses was 2.0 s, and R's 0.5 s.
+4. **Packets.** The nodes still exchange 400,000 to 560,000 per second, and the machines spend about as much CPU on them outside the nodes as the nodes use.
