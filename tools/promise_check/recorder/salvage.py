@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from .local_cluster import LocalCluster
-from .session import Session
+from .session import Session, wait_until
 
 # A salvage of a small world takes about this long.
 MAX_INTERRUPTION_DELAY_S = 0.3
@@ -48,8 +48,22 @@ def salvage_world(session: Session, cluster: LocalCluster, rng: random.Random) -
             session.history.append_event("failure", message=message)
         time.sleep(1)
     if len(cluster.nodes) > 3 and rng.random() < 0.5:
-        rng.choice(cluster.nodes).stop_process()
-    report = json.loads(run_command("salvage", f"--output={path}", "--json"))
+        (node := rng.choice(cluster.nodes)).stop_process()
+        status, output = session.retry_cli("salvage", f"--output={path}", "--json")
+        if status != 0:
+            # The manual lists this refusal, and its message asks for the unread node.
+            causes = [risk["cause"] for risk in json.loads(output or "{}").get("risks", [])]
+            if not causes or not all(cause.startswith("it was being added") for cause in causes):
+                raise ChildProcessError(f"salvage exited with {status}: {output}")
+            node.start_process()
+            wait_until(
+                lambda: session.send_request("/healthz", node=node.node_id).status == 200,
+                f"{node.name} to start",
+            )
+            output = run_command("salvage", f"--output={path}", "--json")
+    else:
+        output = run_command("salvage", f"--output={path}", "--json")
+    report = json.loads(output)
     run_command("node", "prepare-restore", path)
     for host in cluster.hosts:
         host.stop_process()
