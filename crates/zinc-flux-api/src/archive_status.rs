@@ -10,9 +10,12 @@ const LATE_INTERVAL_COUNT: u64 = 3;
 const MIN_LATE_AGE_S: u64 = 120;
 
 /// The progress of the world's archive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveReport {
+    /// The world that the archiver has committed. Any other, such as its successor, ignores the report.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub world_id: Option<String>,
     /// The time of the latest cut that the archive can restore. If it is absent, the cluster keeps the previous one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_point_unix_ms: Option<u64>,

@@ -60,6 +60,7 @@ impl Session {
             let world = manifest.get_current_world();
             let cut = manifest.cuts.last().filter(|cut| cut.world == world);
             ArchiveReport {
+                world_id: Some(self.get_world().id.clone()),
                 recovery_point_unix_ms: cut.map(|cut| cut.start_unix_time_ms),
                 interval_s: interval.as_secs_f64().ceil() as u64,
                 gap_count: manifest

@@ -71,6 +71,11 @@ pub async fn report_archive(
     Extension(session): Extension<Session>,
     JsonBody(report): JsonBody<ArchiveReport>,
 ) -> ApiResult<StatusCode> {
+    // A client follows a salvage, and a stored report makes the successor drop its records of salvages.
+    let world_id = session.server.node.get_config().world_id.to_string();
+    if report.world_id.is_some_and(|id| id != world_id) {
+        return Ok(StatusCode::NO_CONTENT);
+    }
     let record = ArchiveRecord {
         start_unix_ms: get_unix_time_ms(&session),
         recovery_point_unix_ms: report.recovery_point_unix_ms,

@@ -142,11 +142,24 @@ async fn history_survives_a_failover_until_it_is_acknowledged() {
 }
 
 #[tokio::test]
+async fn report_for_another_world_has_no_effect() {
+    let cluster = HttpCluster::start(1);
+    let report = ArchiveReport {
+        world_id: Some("0b8f6c1e-52a4-4d0e-9a57-3d2f8f6a1b42".to_owned()),
+        ..ArchiveReport::default()
+    };
+    cluster.client.report_archive(&report).await.unwrap();
+    let world = cluster.client.get_archived_world().await.unwrap();
+    assert!(!world.is_archived);
+}
+
+#[tokio::test]
 async fn status_and_metrics_report_a_late_archive_until_archiving_ends() {
     let cluster = HttpCluster::start(1);
     let client = &cluster.client;
     assert_eq!(client.get_status().await.unwrap().archive, None);
     let report = ArchiveReport {
+        world_id: Some(client.get_world().await.unwrap().id),
         recovery_point_unix_ms: Some(1_700_000_000_000),
         gap_count: 2,
         interval_s: 30,
