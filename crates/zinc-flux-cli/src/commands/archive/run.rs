@@ -155,9 +155,9 @@ async fn claim_archive(
     client: &Client,
     has_own_parent: bool,
 ) -> Result<Session> {
-    let (location, world) = (&arguments.location, client.get_archived_world().await?);
+    let location = &arguments.location;
     let context = || format!("cannot archive to {location}");
-    let (mut manifest, parent_id) = load_manifest(location, &world)
+    let (mut manifest, mut world, parent_id) = load_manifest(location, client)
         .await
         .with_context(context)?;
     let timeout = get_takeover_timeout(&manifest);
@@ -167,7 +167,7 @@ async fn claim_archive(
         tracing::info!("waiting until the archiver of world {parent_id} has stopped");
         // Another archiver of this world may end the succession meanwhile.
         let wait_for_succession = async {
-            while !matches!(load_manifest(location, &world).await, Ok((_, None))) {
+            while !matches!(load_manifest(location, client).await, Ok((.., None))) {
                 sleep(WORLD_POLL_INTERVAL).await;
             }
         };
@@ -176,10 +176,9 @@ async fn claim_archive(
             () = wait_for_succession => {}
             () = sleep(timeout * SUCCESSION_TIMEOUT_FACTOR) => bail!(ParentRunning(parent_id)),
         }
-        manifest = load_manifest(location, &world)
+        (manifest, world, _) = load_manifest(location, client)
             .await
-            .with_context(context)?
-            .0;
+            .with_context(context)?;
     }
     manifest.set_tokens(world.tokens.clone());
     let heartbeat_interval = arguments.interval.min(MAX_HEARTBEAT_INTERVAL);
@@ -189,15 +188,19 @@ async fn claim_archive(
     Ok(Session::new(client.clone(), writer, world))
 }
 
-/// Returns the manifest with `world` as its current one, and the ID of the world that this replaces.
+/// Returns the manifest with the running world as its current one, that world, and the ID of the world
+/// that it replaces.
 async fn load_manifest(
     location: &Location,
-    world: &ArchivedWorld,
-) -> Result<(Manifest, Option<String>)> {
+    client: &Client,
+) -> Result<(Manifest, ArchivedWorld, Option<String>)> {
     let mut manifest = Manifest::load_for_claim(location).await?;
+    // An earlier read could precede another archiver's start, whose entries would then seem to be stopped.
+    let world = client.get_archived_world().await?;
     let previous_id = manifest.worlds.last().map(|previous| previous.id.clone());
-    manifest.admit_world(location, world).await?;
-    Ok((manifest, previous_id.filter(|id| *id != world.id)))
+    manifest.admit_world(location, &world).await?;
+    let parent_id = previous_id.filter(|id| *id != world.id);
+    Ok((manifest, world, parent_id))
 }
 
 /// Returns the error that ends the session.
