@@ -95,3 +95,45 @@ Release builds of 83bf6684 and 488d7d79, on 3 to 6 nodes of a machine with a loa
 | Floods that use commit jobs, while the regions inherit, lose and gain borders and move, with audits and backups; once with kills | 9.9 million applied, 180 removals, 223 backups | Exact balances and cells; every audit is balanced |
 
 A wrong guess: I expected imported accounts to wake a region that has an idle timeout. They do not, because they have not arrived.
+
+## The runs on the final code
+
+Release builds, three runs at a time, on a machine with a load average of 60 to 85. Each run has an archive, topology changes and both floods, except that the upgrade has no archive
+and no final flood, and two runs whose archive stopped ended before the floods. A run of 180 s takes about 5 minutes with its final reads.
+
+| Code | Options | Seed | Commands | Faults | Result |
+|---|---|---|---|---|---|
+| 92d4dde6 | 3 nodes, 30 s; then `mutate` | 309546325 | 7,712 | 12 | Passed; 51 of 51 mutations detected |
+| | 3 nodes, 180 s as all below | 1073732673 | 43,412 | 56 | Passed |
+| | 3 nodes, 3 hosts | 3291766933 | 49,586 | 87 | Passed |
+| | 5 nodes | 3075436755 | 38,213 | 45 | **Failed:** one export did not decode (N1301) |
+| | 5 nodes, 3 hosts | 1483906605 | 41,021 | 100 | **Failed:** the same |
+| | 5 `--machines` | 585900919 | 18,230 | 69 | Passed |
+| | 5 `--machines`, 3 hosts | 3678931370 | 18,231 | 90 | Passed |
+| | 6 nodes, `--zones` | 2409286660 | 68,210 | 33 | Passed |
+| | 6 nodes, `--zones`, 3 hosts | 2452699997 | 48,916 | 42 | Passed |
+| | 9 nodes, `--zones` | 2143171842 | 53,780 | 30 | Passed |
+| | 5 nodes, upgrade from b7ad05b after SIGKILL, 60 s | 2255479422 | 28,253 | 30 | Passed |
+| | 5 nodes, `--salvage` | 649549955 | | | Not checked. The recorder ended at a documented refusal of a salvage; it now starts the unread node |
+| | The same | 649549955 | 41,304 | 43 | **Failed:** the archive stopped ([N1302](bug-N1302-old-archiver-clears-salvage-records.md)) |
+| | 3 nodes, `--salvage` | 2031093328 | 43,922 | 41 | **Failed:** the archive stopped ([N1303](bug-N1303-waiting-archiver-records-a-gap.md)) |
+| | 5 nodes, `--salvage`, 2 hosts | 354225945 | 38,332 | 61 | **Failed:** the history lacks entries (N1303) |
+| 2f3dbb8d, which fixes N1301, with the fix of N1302 | 5 nodes, 150 s | 3698322960 | 32,947 | 46 | Passed |
+| | 5 nodes, 3 hosts, 150 s | 1218559841 | 34,557 | 79 | Passed |
+| The same with the fix of N1303 | 5 nodes, `--salvage`, 140 s | 4255159162 | 22,336 | 25 | Passed |
+| | 3 nodes, `--salvage`, 140 s | 381814147 | 23,970 | 30 | Passed |
+| | 5 nodes, `--salvage`, 2 hosts, 140 s | 838359168 | 26,863 | 57 | **Failed** `liveness` only: SIGHUP ended one archiver. The sender is unknown; the shell that had started the run exited at that time |
+
+The 19 checked runs have 679,795 recorded commands, 976 faults and 9.1 million comparisons. They include 22 losses of a zone, 42 salvages, 1,132 removed regions and 3,664 exports.
+Their floods had 4.6 million applied and 12.8 million refused commands. No run lost or duplicated a unit or a command, and no group needed an operator. In the floods without a fault, the
+bystander was never refused and waited at most 451 ms, the region ran 82 to 100% of its ticks, and no leader changed.
+
+N1301 needs a kill within the download of a cut. It appeared twice in 2,860 exports, so the 804 exports after its fix prove little.
+
+| Compatibility | 92d4dde6 | With all three fixes |
+|---|---|---|
+| Data and backups of 256d7e3, 5a29039 and b7ad05b, after a stop and a kill | Passed | Passed |
+| The manual of b7ad05b | Passed | Not run |
+| 124 scripts that reproduce earlier bugs | 81 pass, 23 pass with an upgrade step, 19 test a deleted command and have successors, and 1 rejects a valid cut | The same. One script's host failed to link, and passed when it was run again |
+
+Not run: one node, `--zones` with `--salvage`, the promise check's upgrades from 0.1.0 and 0.2.0, and power losses. Zones and `--machines` were not repeated after the fixes.
