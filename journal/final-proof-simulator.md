@@ -8,7 +8,7 @@ The goal was 100,000 new seeds on the final code. **57,800 ran, 12,400 of them o
 |---|---|---|---|
 | `92d4dde6` | 2,000,000 to 2,019,199 | 19,200 | 2008036, 2019027 |
 | `939ae5a8`, with the fix of N1252 | 2,019,200 to 2,045,399 | 26,200 | 2041003 |
-| `2f3dbb8d`, the final code | 2,045,400 to 2,057,799 | 12,400 | 2047312 |
+| `2f3dbb8d`, the last change to code that the simulator runs | 2,045,400 to 2,057,799 | 12,400 | 2047312 |
 
 Each of the 69 fault paths was reached in at least 1,312 seeds. Before that, 22,200 seeds ran at `83bf6684`, `4042ac9e` and `a4623e27`, and 2 failed.
 
