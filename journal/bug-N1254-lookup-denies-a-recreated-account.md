@@ -1,6 +1,6 @@
 # N1254: A lookup denies an account that was created again
 
-**Found by** the simulator: seed 2047312 at `2f3dbb8d` fails with `a lookup denied that account 18446744073709551615 exists`. Open.
+**Found by** the simulator: seed 2047312 at `2f3dbb8d` fails with `a lookup denied that account 18446744073709551615 exists`. Fixed.
 
 | Virtual time | Event |
 |---|---|
@@ -13,6 +13,9 @@
 
 No other check of the seed fails, so nothing is lost.
 
-**Cause.** Not found. It is not known whether the duplicated identity is necessary.
+**Cause.** The lookup began at a local replica's outdated pointer, met the closure and reported it. The shard answered with the new grant, but the search still counted as speculative.
+Its trace to region 2 therefore timed out after 200 ms and read the registry again, and an unchanged grant means that its holder has denied the account. The second process only delayed the trace.
 
-**Test.** None. At that commit, `RUST_LOG=zinc_flux_sim::simulation=trace` prints the requests.
+**Fix.** Any answer of the shard ends the speculation.
+
+**Test.** `answer_to_the_report_of_a_closure_ends_the_speculation`, in cluster `registry/search.rs`.

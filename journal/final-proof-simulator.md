@@ -1,6 +1,6 @@
 # The simulator's final proof
 
-The goal was 100,000 new seeds on the final code. **57,800 ran, 12,400 of them on the final code, and 4 failed.** The run had 33 minutes on 24 threads at low priority, and the host's load was 40 to 100.
+The goal was 100,000 new seeds on the final code. **57,800 ran, and 4 failed. None ran after the last fix.** The run had 33 minutes on 24 threads at low priority, and the host's load was 40 to 100.
 
 ## Seeds
 
@@ -8,13 +8,13 @@ The goal was 100,000 new seeds on the final code. **57,800 ran, 12,400 of them o
 |---|---|---|---|
 | `92d4dde6` | 2,000,000 to 2,019,199 | 19,200 | 2008036, 2019027 |
 | `939ae5a8`, with the fix of N1252 | 2,019,200 to 2,045,399 | 26,200 | 2041003 |
-| `2f3dbb8d`, the last change to code that the simulator runs | 2,045,400 to 2,057,799 | 12,400 | 2047312 |
+| `2f3dbb8d`, which lacks only the fix of N1254 | 2,045,400 to 2,057,799 | 12,400 | 2047312 |
 
 Each of the 69 fault paths was reached in at least 1,312 seeds. Before that, 22,200 seeds ran at `83bf6684`, `4042ac9e` and `a4623e27`, and 2 failed.
 
 | Seeds | Finding | State |
 |---|---|---|
-| 2047312 | [N1254](bug-N1254-lookup-denies-a-recreated-account.md): a lookup denies an account that exists | **Open; cause unknown** |
+| 2047312 | [N1254](bug-N1254-lookup-denies-a-recreated-account.md): a lookup denies an account that exists | Fixed after these runs |
 | 2008036, 2019027 | [N1252](bug-N1252-salvage-reads-an-old-disk.md): a salvage loses acknowledged commands | Fixed |
 | 2041003 | [N1253](bug-N1253-final-audits-reach-a-removed-node.md): the simulated operator asks only a removed node | Open, in the simulator |
 | 1008530 at `83bf6684` | [N1251](bug-N1251-flood-check-exceeds-drain-timeout.md): a check outlasts the drain timeout | Open, in the simulator |

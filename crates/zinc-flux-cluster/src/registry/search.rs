@@ -170,6 +170,8 @@ impl Search {
     }
 
     pub fn handle_answer(&mut self, shard: ShardId, answer: ShardAnswer) -> Step {
+        // A failed speculative trace reads the registry again, which would count as its holder's denial.
+        self.is_speculative = false;
         let entry = match answer {
             ShardAnswer::Absent if self.claimant.is_some() => return self.query_registry(),
             ShardAnswer::Absent => return Step::Finish(SearchResult::Absent),
@@ -241,5 +243,29 @@ impl Search {
             (AccountTrace::BorderAbsent(_), None) => self.query_registry(),
             (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.query_registry(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_replication::LogId;
+
+    use super::*;
+
+    #[test]
+    fn answer_to_the_report_of_a_closure_ends_the_speculation() {
+        let mut search = Search::for_lookup(AccountId(1));
+        search.is_speculative = true;
+        let (region, version) = (RegionId(2), 90);
+        let pointer = AccountPointer { region, version };
+        let closure = AccountTrace::Closed(pointer, CutMarker::default());
+        let step = search.handle_trace(RegionId(0), closure);
+        assert!(matches!(step, Step::Report(..)));
+
+        let grant = Some(LogId::default());
+        let answer = ShardAnswer::Entry(RegistryEntry { pointer, grant });
+        let step = search.handle_answer(ShardId(0), answer);
+        assert!(matches!(step, Step::Trace(RegionId(2), _)));
+        assert!(!search.is_speculative);
     }
 }
